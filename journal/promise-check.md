@@ -290,8 +290,8 @@ These are not fixed:
 - **Finding 8 without a lookup** (read, not run). A program that dials the address itself causes no peering, so it reaches its own
   machine until the dead flows expire.
 - **51006, P3.** A node that had missed an abort connected to the aborted address, which the receiver translates. A second connection
-  from the same port to the address in use then reset it. The receiver cannot keep both, and prefers the valid address. The
-  check has no allowance for this.
+  from the same port to the address in use then reset it. The receiver [now gives the later connection another
+  source port](bugs/connection-reset-after-missed-abort.md).
 - **44117, P3.** The relayed node had a gap of 2.9 s when its home was paused, 5 s after the other two controllers had restarted, at
   a load average of 139. Two lab scenarios with that timing had gaps of 0.5 and 0.7 s, so the cause is unknown.
 - **53013, P3 and R27.** The relayed node's flow to the agent of 0.2.0 had a gap of 3.5 s when its relay lost power; its other flows had

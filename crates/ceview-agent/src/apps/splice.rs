@@ -299,3 +299,82 @@ async fn discard_input(endpoint: &impl Endpoint, has_lost_input: &AtomicBool) {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::future::poll_fn;
+    use std::io::Write;
+    use std::net::{Ipv4Addr, Shutdown, SocketAddrV4};
+    use std::task::Poll;
+
+    use ceview_stack::{Driver, Stack};
+
+    use super::*;
+
+    const RESPONSE: [u8; 1000] = [7; 1000];
+
+    /// Connects `drivers`, and drops the segments of [`RESPONSE`] while `is_lossy`.
+    async fn run_link(mut drivers: [Driver; 2], is_lossy: Arc<AtomicBool>) {
+        let mut packets = Vec::new();
+        poll_fn(|context| {
+            for sender in 0..2 {
+                if drivers[sender].poll_transmit(context, &mut packets, 128).is_ready() {
+                    let is_lossy = is_lossy.load(Ordering::Relaxed);
+                    packets.retain(|it| !(is_lossy && it.ends_with(&RESPONSE[..8])));
+                    drivers[1 - sender].handle_packets(packets.iter().map(|it| &it[..]));
+                    packets.clear();
+                    context.waker().wake_by_ref();
+                }
+            }
+            Poll::Pending
+        })
+        .await
+    }
+
+    /// Each sleep polls the runtime's sockets and tasks, however long the process has been stalled.
+    async fn run_pending_tasks() {
+        for _ in 0..20 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    }
+
+    /// A known issue: the retransmission would complete the exchange of FINs, after which no reset
+    /// could report the reader's discarded bytes.
+    #[tokio::test]
+    #[should_panic(expected = "the reset truncated a complete stream")]
+    async fn stream_with_a_lost_segment_survives_a_reader_that_writes_after_the_abort() {
+        let [(sender, sender_driver), (receiver, receiver_driver)] =
+            [(); 2].map(|()| Stack::new(1280));
+        let receiver_address = Ipv4Addr::new(10, 10, 0, 2);
+        sender.set_address(Ipv4Addr::new(10, 10, 0, 1));
+        receiver.set_address(receiver_address);
+        let is_lossy = Arc::new(AtomicBool::new(true));
+        tokio::spawn(run_link([sender_driver, receiver_driver], is_lossy.clone()));
+        let listener = receiver.listen(80).unwrap();
+        let connect = sender.connect(SocketAddrV4::new(receiver_address, 80));
+        let (stream, reader) = tokio::try_join!(connect, listener.accept()).unwrap();
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut writer = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let stop = Arc::<StopState>::default();
+        let mesh =
+            MeshStream { stream, _token: stop.connections.token(), stop, is_complete: false };
+        tokio::spawn(splice_streams(listener.accept().await.unwrap().0, mesh));
+
+        writer.write_all(&RESPONSE).unwrap();
+        writer.shutdown(Shutdown::Write).unwrap();
+        run_pending_tasks().await;
+        reset_on_close(&writer);
+        drop(writer);
+        run_pending_tasks().await;
+        reader.write_bytes(b"discarded").await.unwrap();
+        reader.shut_down().await.unwrap();
+        run_pending_tasks().await;
+        is_lossy.store(false, Ordering::Relaxed);
+
+        let (mut reader, mut response) = (&reader, Vec::new());
+        let read = tokio::io::AsyncReadExt::read_to_end(&mut reader, &mut response);
+        let result = tokio::time::timeout(Duration::from_secs(60), read).await.unwrap();
+        assert_eq!(response.len(), RESPONSE.len(), "the reset truncated a complete stream");
+        assert!(result.is_err(), "a clean end hides the discarded bytes");
+    }
+}

@@ -268,6 +268,25 @@ fn connections_from_a_peer_that_missed_an_abort_can_share_their_ports() {
 }
 
 #[test]
+fn connection_to_an_aborted_address_can_share_the_ports_of_an_earlier_one() {
+    let mut network = create_network(&[build_rule(0, 1, TCP, Some(22))]);
+    let [accept, _, _] = Network::plan_renumber(0);
+    network.apply(0, vec![accept, Network::plan_renumber(1)[1].clone()]);
+    let (client, aborted) = (get_client(), (get_new_address(1), 22));
+    for flags in ["S", ""] {
+        for (shown, dialed) in [(client, get_server()), ((client.0, 1024), aborted)] {
+            let (sequence, acknowledgment) = if flags == "S" { (1, None) } else { (2, Some(10)) };
+            let [sent, expected] = [(client, dialed), (shown, get_server())]
+                .map(|it| build_tcp(it.0, it.1, flags, sequence, acknowledgment));
+            assert_eq!(network.transfer(0, 1, &sent), [expected]);
+            let [sent, expected] = [(get_server(), shown), (dialed, client)]
+                .map(|it| build_tcp(it.0, it.1, flags, sequence + 8, Some(2)));
+            assert_eq!(network.transfer(1, 0, &sent), [expected]);
+        }
+    }
+}
+
+#[test]
 fn connection_between_addresses_from_two_renumbers_ago_is_refused() {
     let mut network = create_network(&[build_rule(0, 1, TCP, Some(22))]);
     renumber(&mut network, 0..3);

@@ -131,3 +131,28 @@ fn site_behind_one_nat_connects_at_the_full_speed_of_the_hub() {
     assert!(network[0].get_drop_count(DropReason::HandshakeOverload) > 300, "no cookies were sent");
     assert_eq!(network.count_initiations(), LEAF_COUNT as u64);
 }
+
+/// A known issue: a delivery has no tag, so the cookie is the only test of its source.
+#[test]
+#[should_panic(expected = "the named peer got cookie replies")]
+fn forged_deliveries_cause_no_traffic_to_the_peer_that_they_name() {
+    let mut network = Network::new_pair(1);
+    network.step_time = millis(2);
+    network[1].nat = Some(Nat::new(NatKind::Symmetric, 1));
+    (0..2).for_each(|index| network.connect_relay(index));
+    network.run_for(seconds(1));
+    let initiations = create_foreign_initiations(&mut network, 200);
+    let destination = network[0].socket_address;
+    let datagrams = network.capture_datagrams(|network| {
+        for initiation in &initiations {
+            let frame = [&[0x85, 0, 0, 0], &1_u32.to_le_bytes(), initiation.as_datagram()];
+            network.inject(RELAY, destination, &frame.concat());
+        }
+        network.run_for(seconds(1));
+    });
+    let payloads =
+        datagrams.iter().filter(|it| it.source == RELAY && it.destination != destination);
+    let messages = payloads.filter_map(|it| Message::parse(it.bytes.get(8..)?));
+    let reply_count = messages.filter(|it| matches!(it, Message::CookieReply(_))).count();
+    assert_eq!(reply_count, 0, "the named peer got cookie replies");
+}

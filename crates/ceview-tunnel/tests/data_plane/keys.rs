@@ -285,3 +285,25 @@ fn cut_off_node_without_a_session_is_told_by_a_peer_with_a_new_key() {
         "the cut-off node gets no refusal for its cut-off: {refusal:?}"
     );
 }
+
+/// A known issue: the reply takes only the public key of node 0 and an initiation.
+#[test]
+#[should_panic(expected = "left: Some(LocalCutOff)")]
+fn forged_reply_for_a_retired_key_causes_no_refusal() {
+    use ceview_wireguard::{CookieReply, Message};
+
+    let mut network = Network::new_pair(7);
+    (network[0].is_reachable, network.capture) = (false, Some(Vec::new()));
+    let key = network[0].view.local.keys.active();
+    let cookie = [*b"key gone", network[1].view.head.epoch.to_le_bytes()].concat();
+    network.run_echoes(&[(1, 0)], millis(20), seconds(5), |network, _| {
+        for sent in network.capture.replace(Vec::new()).unwrap() {
+            if let Some(Message::Initiation(initiation)) = Message::parse(&sent.bytes) {
+                let cookie = cookie[..].try_into().unwrap();
+                let reply = CookieReply::new(initiation, key, cookie, [0; 24]);
+                network.inject(sent.destination, sent.source, reply.as_datagram());
+            }
+        }
+    });
+    assert_eq!(network[1].take_refusals().first().copied(), None);
+}

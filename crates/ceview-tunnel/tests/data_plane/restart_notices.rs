@@ -280,3 +280,20 @@ fn node_with_a_working_disk_sends_no_tickets() {
     let request = build_udp(get_client(), get_server(), b"request");
     assert_eq!(network.capture_datagrams(|it| assert_passes(it, 0, &request)).len(), 1);
 }
+
+/// A known issue: a flow's record is written after its first packet.
+#[test]
+#[should_panic(expected = "the stream has stopped")]
+fn subscription_continues_after_a_crash_before_its_record_is_written() {
+    let mut network = create_network(&[build_rule(0, 1, UDP, Some(22))]);
+    let reply = build_udp(get_server(), get_client(), b"stream");
+    network.write_flows(0);
+    let flow_file = network[0].flow_file.clone();
+    assert_passes(&mut network, 0, &build_udp(get_client(), get_server(), b"subscribe"));
+    assert_passes(&mut network, 1, &reply);
+    network[0].flow_file = flow_file;
+    network.restart_after_crash(0);
+    reconnect(&mut network, 0);
+    network.run_for(seconds(2));
+    assert!(does_pass(&mut network, 1, &reply), "the stream has stopped");
+}

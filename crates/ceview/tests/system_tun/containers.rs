@@ -46,3 +46,21 @@ fn a_service_address_in_the_range_is_translated_to_another_network() {
     assert_eq!(stream.local_addr().unwrap().ip(), Ipv4Addr::new(10, 10, 0, 1));
     connect_to_server(&client, &server);
 }
+
+/// A known issue: the agent can abort only the sockets of its own network namespace.
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+#[should_panic(expected = "the container's socket is still open")]
+fn a_container_socket_fails_after_a_removal_behind_a_firewall_that_drops_resets() {
+    let (testbed, client, _server) = start_pair();
+    let container = add_container(&client);
+    let stream = wait_for_echo(&container, "10.10.0.2:7");
+    client.run_script(
+        "nft 'add table ip host; add chain ip host forward { type filter hook forward priority 0; }
+              add rule ip host forward iifname ceview0 tcp flags rst drop'",
+    );
+    testbed.cluster.apply_policy(r#"{"grants": []}"#, "complete");
+    stream.set_read_timeout(Some(std::time::Duration::from_secs(10))).unwrap();
+    let result = stream.peek(&mut [0]).map_err(|error| error.kind());
+    assert!(result != Err(std::io::ErrorKind::WouldBlock), "the container's socket is still open");
+}

@@ -239,3 +239,76 @@ fn a_withdrawal_waits_for_the_routes_of_a_former_interface() {
     client.namespace.run(|| testbed.cluster.run_ok(&["remove-tun"]));
     wait_for_withdrawal(&testbed, "10.10.7.0");
 }
+
+/// Returns a `--tun` node that has stored the exclusion 10.10.7.0/24, and has restarted without a
+/// controller. The backup precedes that exclusion, and has a node `server`.
+fn restart_offline_with_exclusion() -> (Testbed, Host, Host) {
+    let (testbed, mut client, server) = start_pair();
+    testbed.take_backup();
+    testbed.run_json("range exclude 10.10.7.0/24");
+    wait_until(|| is_leaked(&client, "10.10.7.53"), |&is_leaked| is_leaked);
+    // A rotation completes only after the agent has rewritten the header, which has the exclusions.
+    testbed.cluster.submit_change(&["key", "rotate", "--all"], "complete");
+    client.agent.kill();
+    client.run_script("ip rule add priority 1 ipproto tcp blackhole");
+    client.namespace.run(|| testbed.cluster.run_ok(&["remove-tun"]));
+    client.namespace.run(|| client.agent.restart());
+    wait_until(|| crate::get_route(&client, "10.10.8.10"), |route| route.contains("ceview0"));
+    (testbed, client, server)
+}
+
+/// The node has the same inputs as in the next test, which expects the opposite route.
+#[test]
+#[ignore = "needs root and iproute2"]
+fn an_exclusion_holds_after_a_restart_without_a_controller() {
+    let (_testbed, client, _server) = restart_offline_with_exclusion();
+    wait_until(|| is_leaked(&client, "10.10.7.53"), |&is_leaked| is_leaked);
+}
+
+/// A known issue: no message reaches the node, and the restored state does not know its exclusion.
+#[test]
+#[ignore = "needs root and iproute2"]
+#[should_panic(expected = "a packet for the server left in clear text")]
+fn a_node_that_missed_a_restore_sends_no_clear_text() {
+    let (mut testbed, client, _server) = restart_offline_with_exclusion();
+    testbed.restore_backup();
+    testbed.run_json("renumber --node server=10.10.7.53 --wait saved");
+    assert!(!is_leaked(&client, "10.10.7.53"), "a packet for the server left in clear text");
+}
+
+/// A known issue: state version 5 has no exclusions, so the machine's subnets stand in for them.
+#[test]
+#[ignore = "needs root, iproute2 and the previous release"]
+#[should_panic(expected = "clear text at state version 5")]
+fn a_node_in_a_local_subnet_gets_no_clear_text_before_finalizing() {
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tools/build-previous-release");
+    let output = Command::new(script).arg("0.4.0").output().unwrap();
+    assert!(
+        output.status.code() != Some(3),
+        "skipped: clear text at state version 5 needs release 0.4.0 in the git history"
+    );
+    assert!(output.status.success(), "output={output:?}");
+    let mut testbed = Testbed::start_from_release(str::from_utf8(&output.stdout).unwrap().trim());
+    testbed.run_json("settings set prepeer_small_group_size=0");
+    let server = testbed.add_host("server", "node");
+    let client = testbed.add_host_with("client", "node", || {
+        run_script("ip address add 10.10.0.200/24 dev eth0");
+    });
+    wait_until(|| crate::get_route(&client, "10.10.8.10"), |route| route.contains("ceview0"));
+    let address = server.get_address().to_string();
+    assert!(!is_leaked(&client, &address), "address={address} got clear text at state version 5");
+}
+
+/// A known issue: the address stays the node's until the operator moves that node.
+#[test]
+#[ignore = "needs root and iproute2"]
+#[should_panic(expected = "the program does not reach the controller's machine")]
+fn a_program_reaches_a_controller_at_the_address_of_a_node() {
+    let (mut testbed, client, _server) = start_pair();
+    testbed.take_backup();
+    run_script("ip address add 10.10.0.2/32 dev lo");
+    testbed.restore_backup_with_options(&["--node-address=10.10.0.2:7100"]);
+    let list_collisions = || testbed.run_json("range exclusions")["collisions"].to_string();
+    wait_until(list_collisions, |collisions| collisions.contains("10.10.0.2/32"));
+    assert!(is_leaked(&client, "10.10.0.2"), "the program does not reach the controller's machine");
+}

@@ -183,3 +183,103 @@ fn get_wireguard_port(host: &Host) -> u16 {
     let listen = host.agent.get_status()["listen"].take();
     listen.as_str().unwrap().parse::<std::net::SocketAddr>().unwrap().port()
 }
+
+/// Returns whether a stopped node without its nftables rules receives a LAN host's datagram to
+/// `destination` that has a peer's address as its source.
+fn is_forged_source_accepted(destination: &str) -> bool {
+    let (_testbed, _client, mut server) = start_pair();
+    wait_for_echo(&server.namespace, "10.10.0.2:7");
+    server.agent.kill();
+    server.run_script("nft flush ruleset; echo 0 | tee /proc/sys/net/ipv4/conf/*/rp_filter");
+    let receiver = server.namespace.run(|| UdpSocket::bind("0.0.0.0:514")).unwrap();
+    receiver.set_read_timeout(Some(IO_TIMEOUT)).unwrap();
+    run_script("ip address add 10.10.0.1/32 dev lo");
+    for source in ["10.10.0.1", "203.0.2.1"] {
+        let sender = UdpSocket::bind((source, 0)).unwrap();
+        sender.set_broadcast(true).unwrap();
+        sender.send_to(b"probe", (destination, 514)).unwrap();
+    }
+    receiver.recv_from(&mut [0; 16]).unwrap().1.ip().to_string() == "10.10.0.1"
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn a_forged_source_is_dropped_without_nftables() {
+    assert!(!is_forged_source_accepted("203.0.2.2"));
+}
+
+/// A known issue: the `tc` filter tests the source only of packets for the machine's own addresses.
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+#[should_panic(expected = "the forged source is accepted")]
+fn a_broadcast_with_a_forged_source_is_dropped_without_nftables() {
+    assert!(!is_forged_source_accepted("203.0.2.255"), "the forged source is accepted");
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn the_ingress_filter_tests_sources_like_the_firewall() {
+    let (testbed, _client, mut server) = start_pair();
+    testbed.run_json("range exclude 10.10.7.0/24");
+    wait_until(|| server.run_script("nft list ruleset"), |it| it.contains("10.10.8.0"));
+    wait_until(|| crate::get_route(&server, "10.10.7.1"), |route| route.contains("eth0"));
+    let port = get_wireguard_port(&server);
+    server.agent.kill();
+    server.run_script("nft flush ruleset; echo 0 | tee /proc/sys/net/ipv4/conf/*/rp_filter");
+    for (source, source_port, destination_port, expected) in [
+        ("10.9.255.255", 0, 514, true),
+        ("10.10.0.0", 0, 514, false),
+        ("10.10.6.255", 0, 514, false),
+        ("10.10.7.0", 0, 514, true),
+        ("10.10.7.255", 0, 514, true),
+        ("10.10.8.0", 0, 514, false),
+        ("10.10.255.255", 0, 514, false),
+        ("10.11.0.0", 0, 514, true),
+        ("10.10.0.1", 0, port, true),
+        ("10.10.0.1", 67, 68, true),
+        ("10.10.0.1", 67, 514, false),
+    ] {
+        run_script(&format!("ip address replace {source}/32 dev lo"));
+        let receiver = server.namespace.run(|| UdpSocket::bind(("0.0.0.0", destination_port)));
+        let receiver = receiver.unwrap();
+        receiver.set_read_timeout(Some(IO_TIMEOUT)).unwrap();
+        for sender in [(source, source_port), ("203.0.2.1", 0)] {
+            let sender = UdpSocket::bind(sender).unwrap();
+            sender.send_to(b"probe", ("203.0.2.2", destination_port)).unwrap();
+        }
+        let is_accepted = receiver.recv_from(&mut [0; 16]).unwrap().1.ip().to_string() == source;
+        assert_eq!(is_accepted, expected, "source={source} destination_port={destination_port}");
+    }
+}
+
+/// Returns whether a socket of `user_id` that binds the underlay address sends clear text to a peer,
+/// on a stopped node with a strict `rp_filter` and without its nftables rules.
+fn is_leaked_from_underlay_address(user_id: u32) -> bool {
+    let (_testbed, mut client, _server) = start_pair();
+    client.run_script("echo 1 | tee /proc/sys/net/ipv4/conf/*/rp_filter; nft flush ruleset");
+    wait_until(|| client.run_script("ip rule"), |rules| rules.contains("from 203.0.1.2"));
+    client.agent.kill();
+    client.run_script("nft flush ruleset");
+    run_script("ip route replace local 10.10.0.2 dev lo table local");
+    let receiver = UdpSocket::bind("0.0.0.0:514").unwrap();
+    receiver.set_read_timeout(Some(IO_TIMEOUT)).unwrap();
+    let sender = client.namespace.run(|| UdpSocket::bind("203.0.1.2:0")).unwrap();
+    std::os::unix::fs::fchown(&sender, Some(user_id), None).unwrap();
+    let _ = sender.send_to(b"probe", "10.10.0.2:514");
+    sender.send_to(b"control", "203.0.1.1:514").unwrap();
+    receiver.recv(&mut [0; 16]).unwrap() == b"probe".len()
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn an_unprivileged_socket_on_an_underlay_address_sends_no_clear_text_without_nftables() {
+    assert!(!is_leaked_from_underlay_address(1));
+}
+
+/// A known issue: the route lookup of such a socket equals that of a reverse path.
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+#[should_panic(expected = "the datagram left in clear text")]
+fn a_root_socket_on_an_underlay_address_sends_no_clear_text_without_nftables() {
+    assert!(!is_leaked_from_underlay_address(0), "the datagram left in clear text");
+}

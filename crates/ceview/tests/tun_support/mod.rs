@@ -65,6 +65,11 @@ impl Host {
 fn start_controller(cluster: &Cluster, setup: &[&str]) -> Process {
     let data_option = format!("--data-dir={}", cluster.get_path("controller").display());
     cluster.run_ok(&[&["controller"], setup, &[&data_option, "--host", PUBLIC_IP]].concat());
+    run_controller(cluster)
+}
+
+fn run_controller(cluster: &Cluster) -> Process {
+    let data_option = format!("--data-dir={}", cluster.get_path("controller").display());
     let log = File::create(cluster.get_path("controller.log")).unwrap();
     let mut command =
         cluster.build_command(&["controller", "run", &data_option, "--node-threads=2"]);
@@ -87,6 +92,23 @@ impl Testbed {
 
     /// Like [`Self::start`], with further `options` for `controller init`.
     pub fn start_with_options(options: &[&str]) -> Self {
+        let setup = [&["init", "--range=10.10.0.0/16"], options].concat();
+        Self::start_with(|cluster| start_controller(cluster, &setup))
+    }
+
+    /// Like [`Self::start`], with the state that `binary` initializes. Its upgrade is not finalized.
+    pub fn start_from_release(binary: &str) -> Self {
+        Self::start_with(|cluster| {
+            let mut command = Command::new(binary);
+            command.args(["controller", "init", "--range=10.10.0.0/16", "--host", PUBLIC_IP]);
+            command.arg("--data-dir").arg(cluster.get_path("controller"));
+            let output = command.env("CEVIEW_CONFIG", cluster.get_config_path()).output().unwrap();
+            assert!(output.status.success(), "output={output:?}");
+            run_controller(cluster)
+        })
+    }
+
+    fn start_with(create_controller: impl FnOnce(&Cluster) -> Process) -> Self {
         enter_new_namespace();
         run_script(&format!(
             "ip address add {PUBLIC_IP}/32 dev lo; echo 1 > /proc/sys/net/ipv4/ip_forward"
@@ -94,8 +116,7 @@ impl Testbed {
         let directory = tempfile::tempdir().unwrap();
         let config = directory.path().join("config.toml");
         let cluster = Cluster::attach(directory, &config);
-        let setup = [&["init", "--range=10.10.0.0/16"], options].concat();
-        let controller = Some(start_controller(&cluster, &setup));
+        let controller = Some(create_controller(&cluster));
         cluster.apply_policy(ALLOW_ALL, "complete");
         Self { controller, cluster, host_count: 0 }
     }
@@ -106,11 +127,16 @@ impl Testbed {
 
     /// Replaces the controller with one that is restored from [`Self::take_backup`].
     pub fn restore_backup(&mut self) {
+        self.restore_backup_with_options(&[]);
+    }
+
+    /// Like [`Self::restore_backup`], with further `options` for `controller restore`.
+    pub fn restore_backup_with_options(&mut self, options: &[&str]) {
         self.controller = None;
         std::fs::remove_dir_all(self.cluster.get_path("controller")).unwrap();
         std::fs::remove_file(self.cluster.get_config_path()).unwrap();
         let backup = self.cluster.get_path("backup");
-        let setup = ["restore", backup.to_str().unwrap(), "--accept-loss"];
+        let setup = [&["restore", backup.to_str().unwrap(), "--accept-loss"], options].concat();
         self.controller = Some(start_controller(&self.cluster, &setup));
     }
 

@@ -19,13 +19,13 @@ use super::rules::{DHCP_CLIENT_PORT, DHCP_SERVER_PORT, SOCKET_MARK, SOCKET_MARK_
 pub(super) const IPV4_SOURCE_OFFSET: usize = 12;
 pub(super) const IPV4_DESTINATION_OFFSET: usize = 16;
 
-const SOURCE_PORT_OFFSET: usize = 0;
-const DESTINATION_PORT_OFFSET: usize = 2;
-const TCP_FLAGS_OFFSET: usize = 13;
-const TCP_RST: u8 = 0x04;
-const TCP_ACK: u8 = 0x10;
+pub(super) const SOURCE_PORT_OFFSET: usize = 0;
+pub(super) const DESTINATION_PORT_OFFSET: usize = 2;
+pub(super) const TCP_FLAGS_OFFSET: usize = 13;
+pub(super) const TCP_RST: u8 = 0x04;
+pub(super) const TCP_ACK: u8 = 0x10;
 /// "Destination unreachable", which path MTU discovery needs, and "time exceeded".
-const ICMP_ERROR_TYPES: [u8; 2] = [3, 11];
+pub(super) const ICMP_ERROR_TYPES: [u8; 2] = [3, 11];
 /// The conntrack states `established` and `related`.
 const TRACKED_STATES: [u32; 2] = [1 << 1, 1 << 2];
 const HAS_OWN_MARK: Condition = Condition::Mark { value: SOCKET_MARK, mask: SOCKET_MARK_MASK };

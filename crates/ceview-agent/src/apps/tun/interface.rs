@@ -18,7 +18,7 @@ use super::conntrack::{
     list_published_connections,
 };
 use super::firewall::{Firewall, build_legacy_ruleset};
-use super::ingress::IngressFilter;
+use super::ingress::{IngressFilter, SourceRule};
 use super::legacy_link::{LegacyLink, LegacyLinkStatus};
 use super::links::{LinkRoles, list_links, set_loose_reverse_path_filter};
 use super::local_flows::LocalFlows;
@@ -170,7 +170,7 @@ impl Interface {
         let is_range_in_use =
             installed.addresses.is_empty() && !machine.legacy_addresses.is_empty();
         if !is_range_in_use {
-            self.protect_addresses(&addresses, &expected, &collisions, links)?;
+            self.protect_addresses(&addresses, &expected, &collisions, &machine)?;
         }
         // The new routes make the kernel forget the connections of containers, and who has opened them.
         let origins =
@@ -182,7 +182,7 @@ impl Interface {
         // The routes that closed the ranges under an earlier name would precede these.
         former_name.as_deref().map_or(Ok(()), super::remove_interface)?;
         if is_range_in_use || addresses != expected.addresses {
-            self.protect_addresses(&expected.addresses, &expected, &collisions, links)?;
+            self.protect_addresses(&expected.addresses, &expected, &collisions, &machine)?;
         }
         if let Some(Err(error)) = masquerades.map(Masquerades::unbind_entries) {
             tracing::warn!(%error, "cannot keep the conntrack entries of the containers' connections");
@@ -389,7 +389,7 @@ impl Interface {
         }
         let links = LinkRoles::classify_links(&all_links, &link_uses, self.index);
         for link in all_links.iter().filter(|it| !links.external_indexes.contains(&it.index)) {
-            self.set_ingress_filter(link.index, &BTreeSet::new());
+            self.set_ingress_filter(link.index, &BTreeSet::new(), None);
         }
         let controllers = self.controllers.iter().map(|&it| (DependencyKind::Controller, it));
         let hosts = controllers.chain(list_resolvers().map(|it| (DependencyKind::Resolver, it)));
@@ -409,7 +409,7 @@ impl Interface {
         addresses: &BTreeSet<Ipv4Addr>,
         plan: &Configuration,
         collisions: &Collisions,
-        links: &LinkRoles,
+        Machine { links, dependencies, .. }: &Machine,
     ) -> anyhow::Result<()> {
         let firewall = Firewall {
             interface_name: &self.name,
@@ -423,16 +423,31 @@ impl Interface {
             transit_name: self.get_transit_name(),
             is_observing: self.is_observing(),
         };
+        let endpoints = dependencies.iter().filter(|it| it.kind == DependencyKind::Endpoint);
+        // The peers' packets also arrive on the interface of an old mesh.
+        let source_rule = firewall.transit_name.is_none().then(|| SourceRule {
+            boundaries: plan.list_boundaries(),
+            destinations: endpoints.map(|it| it.network.addr()).collect(),
+            wireguard_port: firewall.wireguard_port,
+            dns_port: firewall.dns_port,
+        });
         let ruleset = firewall.build_ruleset(plan.list_boundaries());
         self.table.install_ruleset(ruleset).context("cannot install the nftables rules")?;
         let addresses = addresses - &collisions.shared_addresses;
-        links.external_indexes.iter().for_each(|&it| self.set_ingress_filter(it, &addresses));
+        for &index in &links.external_indexes {
+            self.set_ingress_filter(index, &addresses, source_rule.as_ref());
+        }
         Ok(())
     }
 
     /// On a kernel without `CONFIG_NET_CLS_BPF`, nftables alone drops these packets.
-    fn set_ingress_filter(&self, link_index: u32, addresses: &BTreeSet<Ipv4Addr>) {
-        if let Err(error) = self.ingress_filter.set_filter(link_index, addresses) {
+    fn set_ingress_filter(
+        &self,
+        link_index: u32,
+        addresses: &BTreeSet<Ipv4Addr>,
+        source_rule: Option<&SourceRule>,
+    ) {
+        if let Err(error) = self.ingress_filter.set_filter(link_index, addresses, source_rule) {
             log_limited!(warn, link_index, %error, "cannot set the tc ingress filter");
         }
     }

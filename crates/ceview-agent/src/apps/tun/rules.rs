@@ -5,7 +5,7 @@ use std::net::Ipv4Addr;
 
 use netlink_packet_route::route::{RouteHeader, RouteProtocol};
 use netlink_packet_route::rule::{
-    RuleAction, RuleAttribute, RuleFlags, RuleMessage, RulePortRange,
+    RuleAction, RuleAttribute, RuleFlags, RuleMessage, RulePortRange, RuleUidRange,
 };
 use netlink_packet_route::{AddressFamily, IpProtocol, RouteNetlinkMessage as Message};
 use netlink_sys::protocols::NETLINK_ROUTE;
@@ -28,8 +28,8 @@ pub const SOCKET_MARK_MASK: u32 = 0xff;
 /// DHCP client, whose server can be in the mesh's range.
 ///
 /// The lookup of a reverse path has no mark, so a strict filter would drop the packets and ARP requests
-/// from underlay hosts in the range. `underlay_addresses` then skip `table` too, and only nftables
-/// stops a program that binds one of them.
+/// from underlay hosts in the range. `underlay_addresses` then skip `table` too. That lookup has the
+/// user ID 0, so only nftables stops a program of root that binds one of them.
 ///
 /// The packets that arrive on `transit_name` skip it, so that the hub of an old mesh keeps forwarding.
 pub fn set_rules(
@@ -56,8 +56,9 @@ pub fn set_rules(
         rules.extend(underlay_addresses.iter().map(|&address| {
             let jump =
                 [RuleAttribute::Source(address.into()), RuleAttribute::Goto(RULE_PRIORITY + 1)];
+            let is_root = RuleAttribute::UidRange(RuleUidRange { start: 0, end: 0 });
             let mut rule =
-                build_rule(RULE_PRIORITY - 1, table, jump.into_iter().chain([is_local()]));
+                build_rule(RULE_PRIORITY - 1, table, jump.into_iter().chain([is_local(), is_root]));
             (rule.header.action, rule.header.src_len) = (RuleAction::Goto, Ipv4Addr::BITS as u8);
             rule
         }));
