@@ -7,7 +7,8 @@ The first start then opened a port that the host denied on the old interface.
 | a known issue | `ingress` and `egress` chains, `fib` expressions, and `iifgroup` and `iifkind` | A chain's devices count as a test of the interface in each of its rules and in its policy. The expressions load a property of an interface, as `iifname` does | `the_first_start_opens_no_port_that_a_device_chain_a_route_lookup_or_a_group_denies` |
 | a model tester | Every table of `iptables-legacy` but `filter`, under the packaged unit's user, who cannot list them | It reads all five, except those whose module is not loaded | `an_agent_that_cannot_list_the_legacy_tables_checks_each_of_them` |
 | a model tester | Every rule, at the next start of a filtering machine that was taken back, because the boot record made that look like a reboot | The interface's alias names the data directory, and `remove-tun` deletes the record | `the_start_after_a_machine_was_taken_back_checks_its_firewall` |
+| a model tester | `-m devgroup`, and the strong-host rule `fib daddr . iif type`, which cut the machine off. Every unknown expression was compared as bytes, and so taken as independent of the interface | `devgroup` is evaluated. Only listed expressions count as independent, and any other refuses the start | `the_first_start_refuses_each_expression_that_can_depend_on_the_interface` |
 
-The tests failed before the fixes. A `remove-tun` after a reboot finds no interface, and leaves the record. `tc` filters, ipsets, `-m devgroup` and wildcards in a set are still not read.
+The first three tests failed before the fixes. For the last row, the tester's script did. A `remove-tun` after a reboot finds no interface, and leaves the record. `tc` filters are still not read.
 
-**Cost.** If `ip_tables` is built into the kernel, the check without root creates the empty tables.
+**Cost.** If `ip_tables` is built into the kernel, the check without root creates the empty tables. Some harmless rules refuse the start too, such as one with an ipset of addresses and ports.

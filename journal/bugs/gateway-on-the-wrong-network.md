@@ -4,11 +4,29 @@ A model tester found these.
 
 | symptom | cause | fix | test |
 |---|---|---|---|
-| After a short loss of carrier, a gateway stayed on another interface with the LAN's subnet. A host of that network got a device's access | An interface with a carrier outranked the current one | It moves only when its interface loses the subnet, and never to one that has had the subnet beside it. At its start, the machine's own route breaks a tie | `a_gateway_does_not_move_to_another_network_that_has_the_subnet_of_its_lan` |
+| After a short loss of carrier, a gateway stayed on another interface with the LAN's subnet. A host of that network got a device's access | An interface with a carrier outranked the current one | [See below](#which-network-is-the-lan) | `a_gateway_does_not_move_to_another_network_that_has_the_subnet_of_its_lan` |
 | A client's full-size packets hung on a LAN with an MTU under 1,340 | The router address has no kernel to join fragments, and the gateway sent none | It joins up to 64 packets at a time, and fragments to the interface's MTU | `a_client_exchanges_full_size_packets_on_a_lan_with_a_small_mtu` |
 | A standby with another uplink needed up to 58 s to take over remote clients | It knew no LAN host to probe | The mirror has the last 16 hosts that resolved the router address | `a_standby_with_another_uplink_takes_over_the_clients_behind_the_lans_router` |
 | An idle client was unreachable if its next hop's MAC address changed during a restart | Only a valid packet changed the stored path | While the client is silent, a datagram from its endpoint on an unknown session does too | `a_restarted_gateway_follows_an_idle_client_to_another_next_hop` |
 
-The tests failed before the fixes, the first one already at its wait for the new log line.
+The last three tests failed before the fixes.
 
-**Cost.** An operator who gives the new interface its address before removing the old one has to restart the agent. A gateway that starts while only the other network is up still uses that.
+## Which network is the LAN
+
+Three rules that looked only at the machine failed in turn. Model testers found each failure.
+
+| rule | failure |
+|---|---|
+| Keep the first interface | The gateway did not follow a move of its LAN. |
+| Prefer an interface with a carrier, then the current one | A port flap moved it to another network for good. |
+| Never use an interface that had the subnet beside the current one | It did not follow a move in which both had an address for 3 s. After a start without a carrier, or with a fallback that connects during the outage, it took the other network and then rejected its LAN. |
+
+Addresses, carriers and routes do not identify a network, and its hosts do. `lan_interface.rs` stores the interface and up to 32 hosts, and moves only to an interface on which one answers with its
+stored MAC address. MAC addresses that many networks share (VRRP, HSRP, those derived from the IP address) are not stored. Without a record, several interfaces have to be on one segment.
+
+The testers' scripts failed before this fix and pass with it. The project's tests were written with the fix, and were not run without it:
+`a_gateway_follows_its_lan_to_an_interface_that_had_the_subnet_beside_its_own`, `a_gateway_waits_for_its_lan_while_only_another_network_has_the_subnet`,
+`a_gateway_does_not_move_to_an_interface_that_drops_a_second_mac_address` and `a_new_gateway_chooses_neither_of_two_networks_with_the_subnet`.
+
+**Cost.** If the interface and every stored host are replaced at once, the operator has to delete the record. A first start that sees only the other network records that one: it has the same
+inputs as a correct first start, so only an option that names the interface could tell them apart.

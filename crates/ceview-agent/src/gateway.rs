@@ -18,6 +18,7 @@ mod frames;
 mod handover;
 mod handshake_clock;
 mod lan;
+mod lan_interface;
 mod last_hop_check;
 mod mirror;
 mod nameserver;
@@ -145,7 +146,9 @@ impl GatewayResources {
         inherited: Option<InheritedGateway>,
     ) -> anyhow::Result<Self> {
         let GatewayArguments { router_address, wireguard_endpoint } = arguments;
-        let open_lan = |it| Lan::open(it).map(Arc::new).with_context(|| format!("--gateway {it}"));
+        let directory = data_directory.join(DEVICE_DIRECTORY_NAME);
+        let open_lan =
+            |it| Lan::open(it, &directory).map(Arc::new).with_context(|| format!("--gateway {it}"));
         let default_endpoint =
             router_address.map(|it| format_smolstr!("{it}:{DEFAULT_CLIENT_PORT}"));
         let endpoint = wireguard_endpoint.clone().or(default_endpoint).unwrap_or_default();
@@ -159,7 +162,6 @@ impl GatewayResources {
                     format!("--wireguard-endpoint {endpoint}: cannot bind UDP port {port}")
                 })
         };
-        let directory = data_directory.join(DEVICE_DIRECTORY_NAME);
         let (lan, socket, host, inherited) = match inherited {
             Some(InheritedGateway { lan, client_socket, host, state }) => {
                 let socket = client_socket.map(TunnelSocket::from_socket).transpose()?;
@@ -221,7 +223,15 @@ impl GatewayResources {
             let server = mirror::serve_standbys(listener, channel_key.clone(), handle.clone());
             tokio::spawn(stop.clone().run_until_cancelled_owned(server));
             tokio::spawn(stop.clone().run_until_cancelled_owned(uplink.clone().run_probes(socket)));
-            Router::start(lan, Arc::clone(&election), clients.clone(), uplink.clone(), port, &stop)
+            Router::start(
+                lan,
+                Arc::clone(&election),
+                clients.clone(),
+                uplink.clone(),
+                port,
+                host.data_directory(),
+                &stop,
+            )
         };
         let router =
             lan.map(start_router).transpose().context("cannot start the gateway's router")?;

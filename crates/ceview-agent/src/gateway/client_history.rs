@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use ceview_model::{NodeId, WireguardKey};
 use ceview_tunnel::MappingRecord;
@@ -49,6 +50,7 @@ pub(super) struct StoredValue<T> {
     written_values: T,
     path: PathBuf,
     write_task: Option<JoinHandle<()>>,
+    write_started_at: Instant,
 }
 
 impl<T: PartialEq> StoredMap<T> {
@@ -65,11 +67,26 @@ impl<T: PartialEq> StoredMap<T> {
 }
 
 impl<T: Clone + Default + PartialEq + Serialize + DeserializeOwned> StoredValue<T> {
-    fn load(path: PathBuf) -> Self {
+    pub fn load(path: PathBuf) -> Self {
         let bytes = std::fs::read(&path).unwrap_or_default();
         let values: T = serde_json::from_slice(&bytes).unwrap_or_default();
         let (stored_values, written_values) = (values.clone(), values.clone());
-        Self { stored_values, written_values, values, path, write_task: None }
+        Self {
+            stored_values,
+            written_values,
+            values,
+            path,
+            write_task: None,
+            write_started_at: Instant::now(),
+        }
+    }
+
+    /// Returns how long the write in progress has taken, or zero without one.
+    pub fn get_write_duration(&self, now: Instant) -> Duration {
+        match self.write_task.as_ref().is_some_and(|it| !it.is_finished()) {
+            true => now.saturating_duration_since(self.write_started_at),
+            false => Duration::ZERO,
+        }
     }
 
     /// Starts to write `values` if they have changed, unless a write is in progress.
@@ -81,11 +98,12 @@ impl<T: Clone + Default + PartialEq + Serialize + DeserializeOwned> StoredValue<
             return;
         }
         self.stored_values.clone_from(&self.values);
+        self.write_started_at = Instant::now();
         let (path, bytes) = (self.path.clone(), serde_json::to_vec(&self.values));
         self.write_task = Some(tokio::task::spawn_blocking(move || {
             if let Err(error) = crate::data_file::write_data_file(&path, &bytes.unwrap_or_default())
             {
-                log_limited!(warn, ?path, %error, "cannot store the state of the WireGuard clients");
+                log_limited!(warn, ?path, %error, "cannot store the gateway's state");
             }
         }));
     }

@@ -4,18 +4,18 @@
 //! not own. So it needs no route and no firewall rule, and nothing is forwarded once it has stopped.
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::io::{self, IoSlice, Read};
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::os::fd::AsRawFd;
+use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::Context;
 use etherparse::{EtherType, Ethernet2Header, IpNumber, Ipv4Header, PacketBuilder, UdpHeader};
 use ipnet::Ipv4Net;
 use libc::{BPF_ABS, BPF_H, BPF_JEQ, BPF_JMP, BPF_LD, BPF_RET, BPF_W, c_int};
-use nix::net::if_::InterfaceFlags;
 use nix::sys::socket::{LinkAddr, MsgFlags, SockaddrLike, SockaddrStorage, getsockname, recv};
 use parking_lot::Mutex;
 use socket2::{Domain, SockFilter, Socket, Type};
@@ -23,7 +23,9 @@ use tun_rs::{GROTable, IDEAL_BATCH_SIZE, VIRTIO_NET_HDR_LEN, VirtioNetHdr};
 
 use super::fragmentation::fragment_packet;
 use super::frames::{BEACON_ETHER_TYPE, BEACON_MAC, MacAddress, derive_router_mac};
+use super::lan_interface::{InterfaceSelector, Selection};
 use crate::PacketBatch;
+use crate::log_limit::log_limited;
 use crate::packet_socket::{
     MAX_FRAME_LENGTH, ReceiveBuffers, UNSENT_HEADER, merge_packets, set_packet_option,
 };
@@ -36,6 +38,8 @@ const MIN_MTU: usize = 576;
 const GSO_UDP_TYPE: u8 = 5;
 const NEEDS_CHECKSUM_FLAG: u8 = 1;
 pub(super) const TIME_TO_LIVE: u8 = 64;
+const MAX_HEARD_HOST_COUNT: usize = 256;
+const VLAN_FLAG_OFFSET: u32 = (libc::SKF_AD_OFF + libc::SKF_AD_VLAN_TAG_PRESENT) as u32;
 
 pub(super) struct Lan {
     pub router_address: Ipv4Addr,
@@ -51,42 +55,33 @@ pub(super) struct Lan {
     routes_until: Mutex<Option<Instant>>,
     /// That of the interface, which the kernel does not check for a frame that it has to segment.
     mtu: AtomicUsize,
+    /// The senders of ARP packets since the last [`Self::reattach_sockets`].
+    heard_hosts: Mutex<BTreeMap<Ipv4Addr, MacAddress>>,
+    /// [`Selection::error`] of the last selection.
+    interface_error: Mutex<Option<String>>,
 }
 
 impl Lan {
-    /// Opens the interface whose subnet has `router_address`.
-    pub fn open(router_address: Ipv4Addr) -> anyhow::Result<Self> {
-        let (network, link) = find_interface(router_address, None, &mut BTreeSet::new())?;
+    /// Opens the LAN whose subnet has `router_address`, and whose record is in `directory`. The sockets
+    /// stay unbound while no interface is known to lead there.
+    pub fn open(router_address: Ipv4Addr, directory: &Path) -> anyhow::Result<Self> {
+        let (network, selection) =
+            InterfaceSelector::load(router_address, directory).select_at_start()?;
         let router_mac = derive_router_mac(router_address);
-        let load = |size, offset| SockFilter::new((BPF_LD | size | BPF_ABS) as u16, 0, 0, offset);
-        let jump = |value, if_equal, otherwise| {
-            SockFilter::new((BPF_JMP | BPF_JEQ) as u16, if_equal, otherwise, value)
-        };
-        let accept_bytes = |count| SockFilter::new(BPF_RET as u16, 0, 0, count);
-        let vlan_flag = (libc::SKF_AD_OFF + libc::SKF_AD_VLAN_TAG_PRESENT) as u32;
-        let control_filter = [
-            load(BPF_W, vlan_flag),
-            jump(0, 0, 4),
-            load(BPF_H, 12),
-            jump(EtherType::ARP.0.into(), 1, 0),
-            jump(BEACON_ETHER_TYPE.0.into(), 0, 1),
-            accept_bytes(u32::MAX),
-            accept_bytes(0),
-        ];
         let data_filter = [
-            load(BPF_W, vlan_flag),
-            jump(0, 0, 7),
-            load(BPF_H, 12),
-            jump(EtherType::IPV4.0.into(), 0, 5),
-            load(BPF_H, 0),
-            jump(u16::from_be_bytes([router_mac[0], router_mac[1]]).into(), 0, 3),
-            load(BPF_W, 2),
-            jump(router_address.to_bits(), 0, 1),
-            accept_bytes(u32::MAX),
-            accept_bytes(0),
+            build_load(BPF_W, VLAN_FLAG_OFFSET),
+            build_jump(0, 0, 7),
+            build_load(BPF_H, 12),
+            build_jump(EtherType::IPV4.0.into(), 0, 5),
+            build_load(BPF_H, 0),
+            build_jump(u16::from_be_bytes([router_mac[0], router_mac[1]]).into(), 0, 3),
+            build_load(BPF_W, 2),
+            build_jump(router_address.to_bits(), 0, 1),
+            build_return(u32::MAX),
+            build_return(0),
         ];
         let open_sockets = || {
-            let control_socket = open_socket(&control_filter)?;
+            let control_socket = open_control_socket()?;
             let data_socket = open_socket(&data_filter)?;
             set_packet_option(&data_socket, libc::PACKET_VNET_HDR, &1)?;
             io::Result::Ok((control_socket, data_socket))
@@ -94,7 +89,7 @@ impl Lan {
         let (control_socket, data_socket) =
             open_sockets().context("cannot open a packet socket, which needs CAP_NET_RAW")?;
         let lan = Self::from_sockets(router_address, network, [control_socket, data_socket]);
-        lan.attach_sockets(&link)?;
+        lan.apply_selection(selection)?;
         Ok(lan)
     }
 
@@ -115,6 +110,8 @@ impl Lan {
             is_superseded,
             routes_until,
             mtu: AtomicUsize::new(usize::MAX),
+            heard_hosts: Mutex::default(),
+            interface_error: Mutex::default(),
         }
     }
 
@@ -147,24 +144,48 @@ impl Lan {
         memberships.try_for_each(|(socket, membership)| attach_socket(socket, link, membership))
     }
 
-    /// Follows the LAN's subnet to another interface, or to one that was deleted and created again.
-    /// `foreign_names` collects the interfaces to which it never moves.
-    pub fn reattach_sockets(&self, foreign_names: &mut BTreeSet<String>) -> anyhow::Result<()> {
+    pub fn add_heard_host(&self, address: Ipv4Addr, mac: MacAddress) {
+        let mut hosts = self.heard_hosts.lock();
+        if hosts.len() < MAX_HEARD_HOST_COUNT {
+            hosts.insert(address, mac);
+        }
+    }
+
+    /// Returns why the gateway may not reach its LAN.
+    pub fn get_interface_error(&self) -> Option<String> {
+        self.interface_error.lock().clone()
+    }
+
+    fn set_interface_error(&self, error: Option<String>) {
+        if let Some(error) = &error {
+            log_limited!(warn, "--gateway {}: {error}", self.router_address);
+        }
+        *self.interface_error.lock() = error;
+    }
+
+    /// Follows the LAN to another interface, or to one that was deleted and created again.
+    pub fn reattach_sockets(&self, selector: &mut InterfaceSelector) {
+        let hosts = std::mem::take(&mut *self.heard_hosts.lock());
+        let index = self.get_link().map(|it| it.ifindex());
+        let selection = selector.select_interface(self.network, index, hosts);
+        if let Err(error) = selection.and_then(|it| Ok(self.apply_selection(it)?)) {
+            self.set_interface_error(Some(format!("{error:#}")));
+        }
+    }
+
+    fn apply_selection(&self, Selection { interface, error }: Selection) -> io::Result<()> {
         let current = self.get_link();
         let current_index = current.map(|it| it.ifindex());
-        let (network, link) = find_interface(self.router_address, current_index, foreign_names)?;
-        if let Some(current) = current {
-            // A wider subnet of another network can contain the router address while the LAN has none.
-            if current.ifindex() == link.ifindex() || network != self.network {
-                return Ok(());
-            }
+        if let Some(interface) = interface.filter(|it| Some(it.link.ifindex()) != current_index) {
             for (socket, membership) in self.list_memberships() {
-                let request = build_membership(&current, membership);
-                let _ = set_packet_option(socket, libc::PACKET_DROP_MEMBERSHIP, &request);
+                if let Some(request) = current.map(|it| build_membership(&it, membership)) {
+                    let _ = set_packet_option(socket, libc::PACKET_DROP_MEMBERSHIP, &request);
+                }
             }
+            self.attach_sockets(&interface.link)?;
+            tracing::info!(name = interface.name, "the gateway uses this interface for its LAN");
         }
-        self.attach_sockets(&link)?;
-        tracing::info!(%network, index = link.ifindex(), "the LAN has moved to another interface");
+        self.set_interface_error(error);
         Ok(())
     }
 
@@ -375,56 +396,29 @@ fn shift_offsets(offload: &mut [u8]) -> io::Result<()> {
     header.encode(offload)
 }
 
-/// Returns the interface with `current_index` while that has the subnet, and adds the others that have it
-/// to `foreign_names`, because they can lead to another network. Otherwise it prefers one with a carrier,
-/// and then the one that the machine's own route uses.
-fn find_interface(
-    router_address: Ipv4Addr,
-    current_index: Option<usize>,
-    foreign_names: &mut BTreeSet<String>,
-) -> anyhow::Result<(Ipv4Net, LinkAddr)> {
-    let entries = Vec::from_iter(nix::ifaddrs::getifaddrs()?);
-    let subnets = entries.iter().filter_map(|entry| {
-        let [address, netmask] = [entry.address?, entry.netmask?];
-        let (address, netmask) = (address.as_sockaddr_in()?.ip(), netmask.as_sockaddr_in()?.ip());
-        // A secondary address can have a label such as eth0:1.
-        let name = entry.interface_name.split(':').next()?;
-        let is_running = entry.flags.contains(InterfaceFlags::IFF_RUNNING);
-        Some((Ipv4Net::with_netmask(address, netmask).ok()?, name, is_running))
-    });
-    if let Some((_, name, _)) = subnets.clone().find(|it| it.0.addr() == router_address) {
-        bail!("the interface {name} has this address; choose an unused address of its subnet");
-    }
-    let find_link = |name: &str| {
-        let entries = entries.iter().filter(|entry| entry.interface_name == name);
-        (entries.filter_map(|entry| entry.address?.as_link_addr().copied()))
-            .find(|link| link.hatype() == libc::ARPHRD_ETHER)
-    };
-    let is_current =
-        |name: &str| find_link(name).is_some_and(|it| Some(it.ifindex()) == current_index);
-    let subnets = subnets.filter(|it| it.0.contains(&router_address));
-    if subnets.clone().any(|it| is_current(it.1)) {
-        for (subnet, name, _) in subnets.clone().filter(|it| !is_current(it.1)) {
-            if foreign_names.insert(name.into()) {
-                tracing::info!(name, %subnet, "ignoring another interface with the LAN's addresses");
-            }
-        }
-    }
-    let source = crate::routes::find_source_address((router_address, 1).into()).ok();
-    let (subnet, name, _) = (subnets
-        .filter(|it| is_current(it.1) || !foreign_names.contains(it.1)))
-    .max_by_key(|&(subnet, _, is_running)| {
-        (subnet.prefix_len(), is_running, source == Some(subnet.addr().into()))
-    })
-    .context("no interface has a subnet with this address; choose an unused one of the LAN")?;
-    ensure!(
-        ![subnet.network(), subnet.broadcast()].contains(&router_address),
-        "no host of {} can have this address",
-        subnet.trunc()
-    );
-    let link = find_link(name)
-        .with_context(|| format!("the interface {name} is not an Ethernet interface"))?;
-    Ok((subnet.trunc(), link))
+fn build_load(size: u32, offset: u32) -> SockFilter {
+    SockFilter::new((BPF_LD | size | BPF_ABS) as u16, 0, 0, offset)
+}
+
+fn build_jump(value: u32, if_equal: u8, otherwise: u8) -> SockFilter {
+    SockFilter::new((BPF_JMP | BPF_JEQ) as u16, if_equal, otherwise, value)
+}
+
+fn build_return(accepted_byte_count: u32) -> SockFilter {
+    SockFilter::new(BPF_RET as u16, 0, 0, accepted_byte_count)
+}
+
+/// Opens a socket for ARP and beacons without a VLAN tag.
+pub(super) fn open_control_socket() -> io::Result<Socket> {
+    open_socket(&[
+        build_load(BPF_W, VLAN_FLAG_OFFSET),
+        build_jump(0, 0, 4),
+        build_load(BPF_H, 12),
+        build_jump(EtherType::ARP.0.into(), 1, 0),
+        build_jump(BEACON_ETHER_TYPE.0.into(), 0, 1),
+        build_return(u32::MAX),
+        build_return(0),
+    ])
 }
 
 /// Opens a socket for the incoming frames that `filter` accepts.
@@ -454,7 +448,7 @@ fn build_membership(
 }
 
 /// Binds `socket` to `link`, and makes that interface receive the frames for the MAC address in `membership`.
-fn attach_socket(
+pub(super) fn attach_socket(
     socket: &Socket,
     link: &LinkAddr,
     membership: (c_int, MacAddress),

@@ -1,8 +1,9 @@
 //! The threads that read the LAN. They are not tasks, so that the handshakes of a thousand
 //! starting nodes cannot delay a beacon and cause another takeover.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 use std::net::{Ipv4Addr, SocketAddrV4};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -18,6 +19,7 @@ use super::election::{Election, TICK_INTERVAL, TickInput};
 use super::fragmentation::Reassembler;
 use super::frames::{Beacon, ControlFrame, MacAddress, build_arp_frame, build_beacon_frame};
 use super::lan::Lan;
+use super::lan_interface::InterfaceSelector;
 use super::uplink::Uplink;
 use crate::log_limit::log_limited;
 use crate::packet_socket::ReceiveBuffers;
@@ -34,6 +36,7 @@ type ThreadMain = fn(&Router, &CancellationToken);
 
 pub(super) struct Router {
     pub lan: Arc<Lan>,
+    interface_selector: Mutex<InterfaceSelector>,
     election: Arc<Mutex<Election>>,
     clients: Arc<ClientServer>,
     uplink: Arc<Uplink>,
@@ -47,16 +50,18 @@ pub(super) struct Router {
 }
 
 impl Router {
-    /// Starts the threads, which end with `stop`.
+    /// Starts the threads, which end with `stop`. `directory` has the record of the LAN.
     pub fn start(
         lan: Arc<Lan>,
         election: Arc<Mutex<Election>>,
         clients: Arc<ClientServer>,
         uplink: Arc<Uplink>,
         channel_port: u16,
+        directory: &Path,
         stop: &CancellationToken,
     ) -> std::io::Result<Arc<Self>> {
         let router = Arc::new(Self {
+            interface_selector: InterfaceSelector::load(lan.router_address, directory).into(),
             lan,
             election,
             clients,
@@ -184,12 +189,8 @@ impl Router {
 
     /// Has a thread of its own, because listing the interfaces can wait long for a lock in the kernel.
     fn run_interface_loop(&self, stop: &CancellationToken) {
-        let mut foreign_names = BTreeSet::new();
         while !stop.is_cancelled() {
-            if let Err(error) = self.lan.reattach_sockets(&mut foreign_names) {
-                let address = self.lan.router_address;
-                log_limited!(warn, "the interface of --gateway {address} is gone: {error:#}");
-            }
+            self.lan.reattach_sockets(&mut self.interface_selector.lock());
             self.lan.refresh_mtu();
             std::thread::sleep(REATTACH_INTERVAL);
         }
@@ -251,6 +252,7 @@ impl Router {
         if sender == router && packet.sender_mac != self.lan.router_mac {
             log_limited!(warn, address = %router, "another host has the --gateway address; choose an unused one");
         }
+        self.lan.add_heard_host(sender, packet.sender_mac);
         if let Some(device) = self.get_device(sender)
             && let LastHop::Lan(neighbor) = &device.last_hop
         {

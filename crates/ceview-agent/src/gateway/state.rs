@@ -21,6 +21,9 @@ pub struct GatewayState {
     pub groups: Vec<GroupReport>,
     /// The devices that this gateway carries.
     pub devices: Vec<DeviceReport>,
+    /// Why the gateway has no working interface that is known to lead to its LAN.
+    #[serde(default)]
+    pub lan_error: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -135,6 +138,10 @@ fn build_check(name: &str, verdict: Verdict, finding: String, remedy: &str) -> C
 
 impl GatewayState {
     pub(crate) fn diagnose(&self) -> Vec<Check> {
+        if let Some(error) = &self.lan_error {
+            let remedy = "connect the LAN's interface, and give it an address in the LAN's subnet";
+            return vec![build_check("gateway", Verdict::Failed, error.clone(), remedy)];
+        }
         if self.groups.is_empty() {
             let remedy = "run `ceview node add NAME --via SELECTOR` with this node's tag or name";
             let finding = "no device has this node as its gateway".into();
@@ -222,8 +229,13 @@ mod tests {
             let link = DeviceLink::Lan(Ipv4Addr::new(192, 168, 1, 40));
             let report = describe_device(NodeId(1), link, Err("its node is not running"), is_new);
             let devices = vec![futures::executor::block_on(report)];
-            let state =
-                GatewayState { router_address: None, endpoint: "".into(), groups: vec![], devices };
+            let state = GatewayState {
+                router_address: None,
+                endpoint: "".into(),
+                groups: vec![],
+                devices,
+                lan_error: None,
+            };
             assert_eq!(state.diagnose_devices().verdict, expected);
         }
     }

@@ -376,9 +376,11 @@ impl Supervisor {
                 ));
             }
         }
-        let router_address = self.nodes.context.router.as_ref().map(|it| it.lan.router_address);
+        let lan = self.nodes.context.router.as_ref().map(|it| &it.lan);
+        let router_address = lan.map(|it| it.router_address);
+        let lan_error = lan.and_then(|it| it.get_interface_error());
         let mut devices = join_all(devices).await;
         devices.sort_by(|a, b| (a.error.is_none(), &a.name).cmp(&(b.error.is_none(), &b.name)));
-        GatewayState { router_address, endpoint: self.endpoint.clone(), groups, devices }
+        GatewayState { router_address, endpoint: self.endpoint.clone(), groups, devices, lan_error }
     }
 }

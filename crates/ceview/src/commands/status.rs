@@ -131,6 +131,7 @@ fn format_gateway(gateway: &GatewayState) -> String {
     });
     let addresses = [
         ("router address", gateway.router_address.map(|it| it.to_string())),
+        ("LAN error", gateway.lan_error.clone()),
         ("client endpoint", Some(gateway.endpoint.to_string())),
     ];
     let fields = format!("\n{}", format_fields(addresses.into_iter().chain(groups)));

@@ -541,6 +541,47 @@ fn the_first_start_opens_no_port_that_a_device_chain_a_route_lookup_or_a_group_d
 
 #[test]
 #[ignore = "needs root, iptables, nftables, wireguard-go and wireguard-tools"]
+fn the_first_start_refuses_each_expression_that_can_depend_on_the_interface() {
+    let OldMesh { machines: [_hub, north, south], testbed, sites: _sites } = &start_old_mesh();
+    north.run("ip link set $WG group 5");
+    let assert_refusal = |script: &str, expected: &str| {
+        north.run(&format!("nft flush ruleset; iptables-legacy -F; {script}"));
+        let mut agent = north.spawn_agent(testbed, &[]);
+        assert_eq!(agent.wait_for_exit().code(), Some(1), "script={script}");
+        assert!(agent.read_log().contains(expected), "script={script}");
+    };
+    for (program, chain) in [("iptables-nft", "chain=INPUT"), ("iptables-legacy", "table=filter")] {
+        for (extension, expected) in [
+            ("-m devgroup --src-group 5", chain),
+            ("-m addrtype ! --dst-type LOCAL --limit-iface-in", "can depend on the interface"),
+        ] {
+            assert_refusal(&format!("{program} -A INPUT {extension} -j DROP"), expected);
+        }
+    }
+    let build_script = |rule: &str| {
+        let chain = format!("chain denial {{ type filter hook prerouting priority 0; {rule}; }}");
+        format!("echo 'table inet host {{ {chain}; }}' | nft -f -")
+    };
+    let strong_host = "fib daddr . iif type != { local, broadcast, multicast } drop";
+    for rule in [strong_host, r#"iifname { "w*", "eth0" } drop"#, "iifgroup > 4 drop"] {
+        assert_refusal(&build_script(rule), "can depend on the interface");
+    }
+    north.run(&format!(
+        "nft flush ruleset; {}
+         for program in iptables-nft iptables-legacy; do
+             $program -A INPUT -m devgroup --src-group 6 -j DROP
+             $program -A INPUT -m devgroup --src-group 5 -p tcp --dport 9 -j REJECT
+             $program -A INPUT -m devgroup --src-group 0 -p tcp --dport 9 -j REJECT
+             $program -A INPUT -m addrtype --dst-type LOCAL -m conntrack --ctstate NEW -j ACCEPT
+         done",
+        build_script(&format!("iifname eth0 {strong_host}"))
+    ));
+    let _agent = north.start_agent(testbed, &[]);
+    south.connect(north, 7);
+}
+
+#[test]
+#[ignore = "needs root, iptables, nftables, wireguard-go and wireguard-tools"]
 fn an_agent_that_cannot_list_the_legacy_tables_checks_each_of_them() {
     use rustix::thread::{CapabilitySet, remove_capability_from_bounding_set};
     let OldMesh { machines: [_hub, north, _south], testbed, sites: _sites } = &start_old_mesh();

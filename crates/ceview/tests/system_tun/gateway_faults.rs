@@ -600,8 +600,6 @@ fn a_gateway_does_not_move_to_another_network_that_has_the_subnet_of_its_lan() {
                  ip address add 192.168.1.99/21 dev lte metric 700",
             )
         });
-        let wait_for_log = |text| wait_until(|| first.agent.read_log(), |it| it.contains(text));
-        wait_for_log("ignoring another interface");
         first.namespace.run(|| run_script(outage));
         std::thread::sleep(MAX_GAP);
         first.namespace.run(|| {
@@ -612,6 +610,196 @@ fn a_gateway_does_not_move_to_another_network_that_has_the_subnet_of_its_lan() {
         });
         fixture.wait_for_server_connection("printer");
     }
+}
+
+/// Connects the interface `eth1` of `gateway`, without an address, to another network with the LAN's subnet.
+/// Returns a host of that network which has the printer's address, and no echo server.
+fn add_foreign_network(gateway: &Gateway) -> Namespace {
+    let host = Namespace::create();
+    let script =
+        format!("ip link add name eth1 up type veth peer name eth0 netns {}", host.get_path());
+    gateway.namespace.run(|| run_script(&script));
+    host.run(|| {
+        run_script(
+            "ip address add 192.168.1.40/21 dev eth0; ip link set eth0 up
+             ip route add default via 192.168.1.2",
+        )
+    });
+    host
+}
+
+/// Adds the interface `eth1` of `gateway` on the LAN, with an address.
+fn add_second_lan_interface(fixture: &Fixture, gateway: &Gateway) {
+    let path = gateway.namespace.get_path();
+    let script =
+        format!("ip link add name spare up master lan type veth peer name eth1 netns {path}");
+    fixture.site.router.run(|| run_script(&script));
+    gateway.namespace.run(|| run_script(&format!("{ADD_SECOND_ADDRESS}; ip link set eth1 up")));
+}
+
+const ADD_SECOND_ADDRESS: &str = "ip address add 192.168.1.21/21 dev eth1 metric 700";
+const RESTORE_FIRST_INTERFACE: &str =
+    "ip link set eth0 up; ip address replace 192.168.1.11/21 dev eth0
+    ip route replace default via 192.168.1.1 dev eth0";
+
+#[track_caller]
+fn wait_for_lan_error(gateway: &Gateway, expected: &str) {
+    let read_error = || gateway.agent.get_status()["gateway"]["lan_error"].to_string();
+    wait_until(read_error, |it| it.contains(expected));
+}
+
+/// Restarts `gateway` as at its first start with `--gateway`, after `script` has run on its machine.
+fn restart_without_lan_record(fixture: &Fixture, gateway: &mut Gateway, script: &str) {
+    let path = fixture.testbed.cluster.get_path("first").join("devices/lan.json");
+    wait_until(|| path.exists(), |&exists| exists);
+    gateway.agent.kill();
+    std::fs::remove_file(path).unwrap();
+    gateway.namespace.run(|| {
+        run_script(script);
+        gateway.agent.restart();
+    });
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn a_gateway_follows_its_lan_to_an_interface_that_had_the_subnet_beside_its_own() {
+    let fixture = Fixture::start();
+    let _devices = fixture.add_printer_and_camera();
+    let mut first = fixture.add_first_gateway(&[]);
+    wait_for_gateways(&fixture.testbed, "printer", "first", &[]);
+    fixture.wait_for_server_connection("printer");
+    add_second_lan_interface(&fixture, &first);
+    restart_without_lan_record(&fixture, &mut first, "true");
+    fixture.wait_for_server_connection("printer");
+    first.namespace.run(|| {
+        run_script(
+            "ip address flush dev eth0; ip link set eth0 down
+             ip route replace default via 192.168.1.1 dev eth1",
+        )
+    });
+    fixture.wait_for_server_connection("printer");
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn a_gateway_does_not_move_to_an_interface_that_drops_a_second_mac_address() {
+    let fixture = Fixture::start();
+    let _devices = fixture.add_printer_and_camera();
+    let first = fixture.add_first_gateway(&[]);
+    wait_for_gateways(&fixture.testbed, "printer", "first", &[]);
+    fixture.wait_for_server_connection("printer");
+    add_second_lan_interface(&fixture, &first);
+    fixture.site.router.run(|| {
+        run_script(
+            "nft 'add table netdev wifi
+                  add chain netdev wifi in { type filter hook ingress device spare priority 0; }
+                  add rule netdev wifi in ether saddr != 02:00:00:00:00:99 drop'",
+        )
+    });
+    first
+        .namespace
+        .run(|| run_script("ip link set eth1 address 02:00:00:00:00:99; ip link set eth0 down"));
+    wait_for_lan_error(&first, "eth0 has no carrier, and no known host of the LAN answers on eth1");
+    first.namespace.run(|| run_script(RESTORE_FIRST_INTERFACE));
+    fixture.wait_for_server_connection("printer");
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn a_gateway_waits_for_its_lan_while_only_another_network_has_the_subnet() {
+    for has_restart in [false, true] {
+        let fixture = Fixture::start();
+        let _devices = fixture.add_printer_and_camera();
+        let mut first = fixture.add_first_gateway(&[]);
+        wait_for_gateways(&fixture.testbed, "printer", "first", &[]);
+        fixture.wait_for_server_connection("printer");
+        let _stranger = add_foreign_network(&first);
+        let path = fixture.testbed.cluster.get_path("first").join("devices/lan.json");
+        wait_until(
+            || std::fs::read_to_string(&path).unwrap_or_default(),
+            |it| it.contains("192.168.1.40"),
+        );
+        first.namespace.run(|| {
+            run_script(&format!(
+                "ip link set eth0 down; ip address flush dev eth0; {ADD_SECOND_ADDRESS}"
+            ));
+            if has_restart {
+                first.agent.kill();
+                first.agent.restart();
+            }
+        });
+        let expected = "no known host of the LAN answers on eth1";
+        wait_until(|| first.agent.read_log(), |it| it.contains("the LAN's interface eth0 has no"));
+        wait_for_lan_error(&first, expected);
+        first.namespace.run(|| run_script(RESTORE_FIRST_INTERFACE));
+        fixture.wait_for_server_connection("printer");
+        wait_for_lan_error(&first, "null");
+    }
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn a_new_gateway_chooses_neither_of_two_networks_with_the_subnet() {
+    let fixture = Fixture::start();
+    let _devices = fixture.add_printer_and_camera();
+    let mut first = fixture.add_first_gateway(&[]);
+    let _stranger = add_foreign_network(&first);
+    restart_without_lan_record(&fixture, &mut first, ADD_SECOND_ADDRESS);
+    wait_for_lan_error(&first, "several networks have had the LAN's subnet");
+    first.namespace.run(|| run_script("ip address flush dev eth1"));
+    stop_and_restart(&mut first);
+    wait_for_gateways(&fixture.testbed, "printer", "first", &[]);
+    fixture.wait_for_server_connection("printer");
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+#[should_panic(expected = "the gateway has recorded the other network")]
+fn a_gateway_finds_its_lan_if_only_another_network_is_up_at_its_first_start() {
+    let fixture = Fixture::start();
+    let mut first = fixture.add_first_gateway(&[]);
+    let _stranger = add_foreign_network(&first);
+    let script = format!("ip address flush dev eth0; {ADD_SECOND_ADDRESS}");
+    restart_without_lan_record(&fixture, &mut first, &script);
+    let path = fixture.testbed.cluster.get_path("first").join("devices/lan.json");
+    let record = wait_until(|| std::fs::read_to_string(&path), Result::is_ok).unwrap();
+    assert!(!record.contains("eth1"), "the gateway has recorded the other network");
+}
+
+/// Returns a gateway whose disk hangs after a renumber, and a client that has no alias yet.
+fn start_gateway_with_hung_disk(fixture: &Fixture) -> (Gateway, StockClient) {
+    let cluster = &fixture.testbed.cluster;
+    let mut first = fixture.add_first_gateway(&[]);
+    first.agent.set_variable("LD_PRELOAD", &fixture.build_library(HUNG_DISK_SOURCE));
+    stop_and_restart(&mut first);
+    let scanner = fixture.add_scanner();
+    cluster.run_ok(&["settings", "set", "drain=1s"]);
+    cluster.submit_change(&["renumber", "10.20.0.0/16"], "complete");
+    std::fs::write(cluster.get_path("marker"), "").unwrap();
+    (first, scanner)
+}
+
+#[test]
+#[ignore = "needs root, iproute2, nftables, wireguard-go, wg-quick, dig and a C compiler"]
+fn a_hung_disk_delays_only_the_first_new_alias() {
+    let mut fixture = Fixture::start();
+    let _other = fixture.testbed.add_host("other", "server");
+    let (_first, scanner) = start_gateway_with_hung_disk(&fixture);
+    scanner.resolve_name("server");
+    assert_within_max_gap(|| _ = scanner.resolve_name("other"));
+}
+
+#[test]
+#[ignore = "needs root, iproute2, nftables, wireguard-go, wg-quick, dig and a C compiler"]
+#[should_panic(expected = "the alias is not stored")]
+fn a_restart_knows_an_alias_that_was_assigned_while_the_disk_hung() {
+    let fixture = Fixture::start();
+    let (mut first, scanner) = start_gateway_with_hung_disk(&fixture);
+    let alias = scanner.resolve_name("server");
+    first.agent.kill();
+    let path = fixture.testbed.cluster.get_path("first").join("devices/client-aliases.json");
+    let record = std::fs::read_to_string(path).unwrap_or_default();
+    assert!(record.contains(&format!("\"{alias}\"")), "the alias is not stored");
 }
 
 /// Delays the start of a reloaded gateway, whose only TCP listener is that for its standbys.

@@ -1,8 +1,10 @@
 //! Tests whether the host's own firewall treats two interfaces alike (R35).
 //!
 //! An adoption moves the old mesh's packets to the agent's interface. A rule that names only the old one
-//! would no longer apply, which opens the ports that it denies, or closes those that it admits.
+//! would no longer apply, which opens the ports that it denies, or closes those that it admits. An
+//! expression that is neither evaluated nor known to be independent of the interface counts as a difference.
 
+mod extensions;
 mod iptables;
 mod nftables;
 
@@ -34,6 +36,16 @@ struct AppliedRule {
     /// The rule's other parts, in the kernel's encoding.
     matches: Vec<Vec<u8>>,
     verdict: Vec<u8>,
+    /// The expressions that may depend on the interface, and are not evaluated.
+    unsupported_names: Vec<String>,
+}
+
+impl AppliedRule {
+    /// Makes this rule, which is that of the interface at `index`, differ from each rule of the other.
+    fn add_unsupported(&mut self, name: &str, index: usize) {
+        self.matches.insert(0, format!("unsupported {index}").into());
+        self.unsupported_names.push(name.into());
+    }
 }
 
 /// The rules of each chain, by its description, for each of the two interfaces.
@@ -92,13 +104,23 @@ pub(crate) fn check_host_firewall(name: &str, legacy_name: &str) -> anyhow::Resu
         nftables::read_chains(&identities).context("cannot read the nftables rules")?;
     chains.extend(iptables::read_tables(&identities).context("cannot read the iptables rules")?);
     chains.retain(|_, rules| !treats_interfaces_alike(rules));
+    let rules = chains.values().flatten().flatten();
+    let unsupported = BTreeSet::from_iter(rules.flat_map(|it| it.unsupported_names.clone()));
+    let note = (!unsupported.is_empty()).then(|| {
+        format!(
+            "; the result of {} can depend on the interface, so delete each rule with it, or limit \
+             that rule to other interfaces",
+            Vec::from_iter(unsupported).join(", ")
+        )
+    });
     anyhow::ensure!(
         chains.is_empty(),
         "the host's firewall treats {legacy_name} and {name} differently in {}, and --legacy-interface moves \
          the mesh's packets to {name}; make each rule that names one of them apply to both, or put a copy for \
          the other next to it; move the rules of an ingress or egress chain of {legacy_name} to a chain \
-         without a device",
-        Vec::from_iter(chains.into_keys()).join(", ")
+         without a device{}",
+        Vec::from_iter(chains.into_keys()).join(", "),
+        note.unwrap_or_default()
     );
     Ok(())
 }
@@ -122,6 +144,7 @@ mod tests {
                 .map(|it| it.1.into())
                 .collect(),
             verdict: vec![verdict],
+            ..AppliedRule::default()
         })
     }
 
@@ -137,6 +160,26 @@ mod tests {
             let removed = rules.remove(index);
             assert!(!treats_interfaces_alike(&rules), "index={index}");
             rules.insert(index, removed);
+        }
+    }
+
+    #[test]
+    fn an_unknown_extension_is_a_difference_unless_its_rule_skips_both_interfaces() {
+        let identities = ["wg0", "ceview0"].map(|it| Identity {
+            name: pad_name(it.as_bytes()),
+            index: 0,
+            group: 0,
+            kind: pad_name(b"tun"),
+        });
+        let uplink_test = [(true, "eth0", false)];
+        for (name, tests, expected) in
+            [("tcp", &[][..], true), ("unknown", &[], false), ("unknown", &uplink_test, true)]
+        {
+            let mut pair = build_rule(tests, 1);
+            for (index, rule) in pair.iter_mut().enumerate() {
+                extensions::apply_extension(rule, (name.as_bytes(), &[]), &identities, index);
+            }
+            assert_eq!(treats_interfaces_alike(&[pair]), expected, "name={name}");
         }
     }
 

@@ -11,7 +11,9 @@ use ceview_tunnel::MappingRecord;
 use super::Supervisor;
 use super::groups::Role;
 
-/// After this time an alias is released anyway, so that a hung disk stops no client.
+/// No alias waits for a disk whose write in progress has taken this long, so a hung disk delays a client once.
+const HUNG_WRITE_TIMEOUT: Duration = Duration::from_millis(1500);
+/// After this time an alias is released anyway, so that a standby that never fetches it stops no client.
 const HOLD_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// By client and alias.
@@ -33,12 +35,15 @@ impl Supervisor {
         if !pending.is_empty() {
             self.store_client_aliases();
         }
+        let is_disk_hung =
+            self.client_history.aliases.get_write_duration(now) >= HUNG_WRITE_TIMEOUT;
         for (node_id, alias, device) in pending {
             let new_hold = AliasHold { expires_at: now + HOLD_TIMEOUT, mirror_version: None };
             let mut hold = previous.remove(&(node_id, alias)).unwrap_or(new_hold);
             let has_alias =
                 |record: Option<&MappingRecord>| record.is_some_and(|it| it.has_alias(alias));
-            let mut is_durable = has_alias(self.client_history.aliases.get_written(node_id));
+            let mut is_durable =
+                is_disk_hung || has_alias(self.client_history.aliases.get_written(node_id));
             for state in self.groups.values().filter(|it| it.node_ids.contains(&node_id)) {
                 if let Role::Active { mirror, followers, .. } = &state.role {
                     let (version, mirror) = &**mirror;

@@ -7,6 +7,7 @@ use std::os::fd::AsRawFd;
 use libc::IFNAMSIZ;
 use socket2::{Domain, Protocol, Socket, Type};
 
+use super::extensions::apply_extension;
 use super::{AppliedRule, Chains, Identity};
 use crate::apps::tun::netlink::ignore_absence;
 
@@ -27,6 +28,10 @@ const INVERSIONS_OFFSET: usize = 83;
 const TARGET_FIELD_OFFSET: usize = 88;
 const LENGTH_FIELD_OFFSET: usize = 90;
 const MATCHES_OFFSET: usize = 112;
+
+// Within `struct xt_entry_match` and `struct xt_entry_target`, which start with their length.
+const EXTENSION_NAME: Range<usize> = 2..31;
+const EXTENSION_DATA_OFFSET: usize = 32;
 
 /// Returns each table as one chain.
 pub(super) fn read_tables(identities: &[Identity; 2]) -> io::Result<Chains> {
@@ -67,13 +72,19 @@ fn read_offset(entry: &[u8], offset: usize) -> usize {
 fn apply_entry(entry: &[u8], identities: &[Identity; 2], index: usize) -> AppliedRule {
     let (target_offset, inversions) =
         (read_offset(entry, TARGET_FIELD_OFFSET), entry[INVERSIONS_OFFSET]);
-    let parts =
-        [&entry[ADDRESSES], &entry[PROTOCOL_AND_FLAGS], &entry[MATCHES_OFFSET..target_offset]];
+    let parts = [&entry[ADDRESSES], &entry[PROTOCOL_AND_FLAGS]];
     let mut rule = AppliedRule {
         matches: vec![parts.concat(), vec![inversions >> 2]],
         verdict: entry[target_offset..].into(),
         ..AppliedRule::default()
     };
+    let mut rest = &entry[MATCHES_OFFSET..];
+    while !rest.is_empty() {
+        let extension;
+        (extension, rest) = rest.split_at(read_offset(rest, 0));
+        let name = extension[EXTENSION_NAME].split(|&it| it == 0).next().unwrap_or_default();
+        apply_extension(&mut rule, (name, &extension[EXTENSION_DATA_OFFSET..]), identities, index);
+    }
     for direction in [0, 1] {
         let [pattern, mask] =
             [NAMES_OFFSET, MASKS_OFFSET].map(|it| &entry[it + direction * IFNAMSIZ..][..IFNAMSIZ]);

@@ -8,6 +8,7 @@ use netlink_packet_netfilter::nftables::{
     ChainMessage, NfTablesMessage as Message, RuleMessage, SetElementList, SetElementMessage,
 };
 
+use super::extensions::apply_extension;
 use super::{AppliedRule, Chains, Identity, pad_name};
 use crate::apps::tun::netlink::{find_attribute, find_string, iter_attribute_values};
 use crate::apps::tun::nftables::{NFTA_TABLE_NAME, TABLE_PREFIX, dump_attributes};
@@ -27,6 +28,9 @@ const NFTA_FIB_FLAGS: u16 = 3;
 const NFT_FIB_RESULT_OIF: i32 = 1;
 const NFT_FIB_RESULT_OIFNAME: i32 = 2;
 const NFTA_FIB_F_SADDR: i32 = 1;
+/// `NFTA_FIB_F_IIF` and `NFTA_FIB_F_OIF`.
+const FIB_INTERFACE_FLAGS: i32 = 8 | 16;
+const NFT_FIB_RESULT_ADDRTYPE: i32 = 3;
 /// The result is only whether a route exists.
 const NFTA_FIB_F_PRESENT: i32 = 32;
 const NFTA_RULE_CHAIN: u16 = 2;
@@ -42,10 +46,28 @@ const NFTA_LOOKUP_FLAGS: u16 = 5;
 const NFTA_SET_ELEM_LIST_ELEMENTS: u16 = 3;
 const NFTA_SET_ELEM_KEY: u16 = 1;
 const NFTA_SET_ELEM_DATA: u16 = 2;
+const NFTA_SET_ELEM_FLAGS: u16 = 3;
+const NFTA_SET_ELEM_KEY_END: u16 = 10;
+// A target has the same attributes.
 const NFTA_MATCH_NAME: u16 = 1;
+const NFTA_MATCH_INFO: u16 = 3;
+
+/// The expressions that read nothing of an interface.
+const INDEPENDENT_NAMES: &str = "bitwise byteorder cmp connlimit ct dup dynset exthdr flow_offload fwd \
+    hash immediate inner last limit log masq nat notrack numgen objref osf payload quota range redir \
+    reject rt socket synproxy tproxy tunnel xfrm";
+/// The keys of `meta` that are equal for two IP tunnels: all up to `NFT_META_TIME_HOUR` that
+/// [`Property`] lacks. They include the type of an interface, and the bridge that neither can be in.
+const INDEPENDENT_META_KEYS: std::ops::RangeInclusive<i32> = 0..=32;
 
 /// The key of an element of a set, and its value in a map.
 type Element = [Vec<u8>; 2];
+
+struct Set {
+    elements: BTreeSet<Element>,
+    /// An element is a range or a wildcard.
+    has_intervals: bool,
+}
 
 #[derive(Clone, Copy)]
 enum Property {
@@ -77,10 +99,15 @@ enum Expression<'a> {
         is_inverted: bool,
     },
     Lookup {
-        elements: BTreeSet<Element>,
+        set: Set,
         is_inverted: bool,
     },
-    Other(&'a [u8]),
+    /// The name and the parameters of a match or a target of iptables.
+    Extension(&'a [u8], &'a [u8]),
+    /// The name and the encoding of one that reads nothing of an interface.
+    Independent(&'a [u8], &'a [u8]),
+    /// The name of any other.
+    Unsupported(&'a [u8]),
 }
 
 pub(super) fn read_chains(identities: &[Identity; 2]) -> io::Result<Chains> {
@@ -168,15 +195,21 @@ fn find_number(attributes: &[u8], kind: u16) -> Option<i32> {
 /// Returns `None` for a counter or a comment, in which two copies of a rule can differ.
 fn parse_expression(
     bytes: &[u8],
-    read_set: impl Fn(&[u8]) -> io::Result<BTreeSet<Element>>,
+    read_set: impl Fn(&[u8]) -> io::Result<Set>,
 ) -> io::Result<Option<Expression<'_>>> {
     let data = find_attribute(bytes, NFTA_EXPR_DATA).unwrap_or_default();
     let find_number = |kind| find_number(data, kind);
     let load =
         |is_input, property| Expression::LoadInterface { is_input, property, fib_flags: None };
-    Ok(Some(match find_string(bytes, NFTA_EXPR_NAME).unwrap_or_default() {
+    let name = find_string(bytes, NFTA_EXPR_NAME).unwrap_or_default();
+    let independent = Expression::Independent(name, bytes);
+    Ok(Some(match name {
         b"counter" => return Ok(None),
         b"match" if find_string(data, NFTA_MATCH_NAME) == Some(b"comment") => return Ok(None),
+        b"match" | b"target" => Expression::Extension(
+            find_string(data, NFTA_MATCH_NAME).unwrap_or_default(),
+            find_attribute(data, NFTA_MATCH_INFO).unwrap_or_default(),
+        ),
         b"meta" => match find_number(NFTA_META_KEY) {
             Some(libc::NFT_META_IIF) => load(true, Property::Index),
             Some(libc::NFT_META_OIF) => load(false, Property::Index),
@@ -186,16 +219,23 @@ fn parse_expression(
             Some(libc::NFT_META_OIFGROUP) => load(false, Property::Group),
             Some(NFT_META_IIFKIND) => load(true, Property::Kind),
             Some(NFT_META_OIFKIND) => load(false, Property::Kind),
-            _ => Expression::Other(bytes),
+            Some(key) if INDEPENDENT_META_KEYS.contains(&key) => independent,
+            _ => Expression::Unsupported(name),
         },
         b"fib" => {
             let flags = find_number(NFTA_FIB_FLAGS).unwrap_or(0);
+            let is_input = flags & NFTA_FIB_F_SADDR != 0;
+            // Only the route to a packet's source moves with it. An address is local on one interface.
+            let is_reverse_path =
+                is_input && find_number(NFTA_FIB_RESULT) != Some(NFT_FIB_RESULT_ADDRTYPE);
+            if flags & FIB_INTERFACE_FLAGS != 0 && !is_reverse_path {
+                return Ok(Some(Expression::Unsupported(name)));
+            }
             let property = match find_number(NFTA_FIB_RESULT) {
                 Some(NFT_FIB_RESULT_OIF) if flags & NFTA_FIB_F_PRESENT == 0 => Property::Index,
                 Some(NFT_FIB_RESULT_OIFNAME) if flags & NFTA_FIB_F_PRESENT == 0 => Property::Name,
-                _ => return Ok(Some(Expression::Other(bytes))),
+                _ => return Ok(Some(independent)),
             };
-            let is_input = flags & NFTA_FIB_F_SADDR != 0;
             Expression::LoadInterface { is_input, property, fib_flags: Some(flags) }
         }
         b"cmp" if find_number(NFTA_CMP_OP) <= Some(libc::NFT_CMP_NEQ) => Expression::Compare {
@@ -203,10 +243,11 @@ fn parse_expression(
             is_inverted: find_number(NFTA_CMP_OP) == Some(libc::NFT_CMP_NEQ),
         },
         b"lookup" => Expression::Lookup {
-            elements: read_set(find_string(data, NFTA_LOOKUP_SET).unwrap_or_default())?,
+            set: read_set(find_string(data, NFTA_LOOKUP_SET).unwrap_or_default())?,
             is_inverted: find_number(NFTA_LOOKUP_FLAGS).is_some_and(|flags| flags != 0),
         },
-        _ => Expression::Other(bytes),
+        _ if INDEPENDENT_NAMES.split(' ').any(|it| it.as_bytes() == name) => independent,
+        _ => Expression::Unsupported(name),
     }))
 }
 
@@ -215,7 +256,7 @@ fn find_value(attributes: &[u8], kind: u16) -> &[u8] {
     find_attribute(data, NFTA_DATA_VALUE).unwrap_or_default()
 }
 
-fn read_set(family: Family, table: &str, name: &[u8]) -> io::Result<BTreeSet<Element>> {
+fn read_set(family: Family, table: &str, name: &[u8]) -> io::Result<Set> {
     let name = String::from_utf8_lossy(name).into();
     let attributes = vec![SetElementList::Table(table.into()), SetElementList::Set(name)];
     let messages =
@@ -225,7 +266,14 @@ fn read_set(family: Family, table: &str, name: &[u8]) -> io::Result<BTreeSet<Ele
         let data = find_attribute(bytes, NFTA_SET_ELEM_DATA).unwrap_or_default();
         [find_value(bytes, NFTA_SET_ELEM_KEY).into(), data.into()]
     };
-    Ok(lists.flat_map(iter_attribute_values).map(parse_element).collect())
+    let elements = Vec::from_iter(lists.flat_map(iter_attribute_values));
+    let is_interval = |bytes: &&[u8]| {
+        let flags = find_number(bytes, NFTA_SET_ELEM_FLAGS).unwrap_or(0);
+        flags & libc::NFT_SET_ELEM_INTERVAL_END != 0
+            || find_attribute(bytes, NFTA_SET_ELEM_KEY_END).is_some()
+    };
+    let has_intervals = elements.iter().any(is_interval);
+    Ok(Set { elements: elements.into_iter().map(parse_element).collect(), has_intervals })
 }
 
 /// Returns the elements whose key contains `operand`, without it. A key can concatenate several fields.
@@ -259,8 +307,11 @@ fn apply_rule(expressions: &[Expression], identities: &[Identity; 2], index: usi
                     rule.interface_tests.push((is_input, results[index]));
                     rule.matches.extend((results[0] == results[1]).then(|| value.into()));
                 }
-                Expression::Lookup { elements, is_inverted } => {
-                    let selected = select_elements(elements, &operands[index]);
+                Expression::Lookup { set, .. } if set.has_intervals => {
+                    rule.add_unsupported("a set with wildcards or ranges", index)
+                }
+                Expression::Lookup { set, is_inverted } => {
+                    let selected = select_elements(&set.elements, &operands[index]);
                     // An inverted lookup of a concatenation matches every interface for some packets.
                     let has_fields = selected.iter().any(|[key, _]| !key.is_empty());
                     let result = has_fields || selected.is_empty() == *is_inverted;
@@ -279,12 +330,28 @@ fn apply_rule(expressions: &[Expression], identities: &[Identity; 2], index: usi
             &Expression::Compare { value, is_inverted } => {
                 rule.matches.push([value, &[is_inverted.into()]].concat())
             }
-            Expression::Lookup { elements, is_inverted } => {
-                rule.matches.extend(elements.iter().flatten().cloned());
+            Expression::Lookup { set, is_inverted } => {
+                rule.matches.extend(set.elements.iter().flatten().cloned());
                 rule.matches.push(vec![(*is_inverted).into()]);
             }
-            &Expression::Other(bytes) => rule.matches.push(bytes.into()),
+            &Expression::Extension(name, data) => {
+                apply_extension(&mut rule, (name, data), identities, index)
+            }
+            &Expression::Independent(name, bytes) => {
+                // Only the other fields of a concatenation can be between a load and its test.
+                if !loads.is_empty() && !matches!(name, b"payload" | b"meta" | b"ct") {
+                    loads.clear();
+                    rule.add_unsupported(&String::from_utf8_lossy(name), index);
+                }
+                rule.matches.push(bytes.into());
+            }
+            Expression::Unsupported(name) => {
+                rule.add_unsupported(&String::from_utf8_lossy(name), index)
+            }
         }
+    }
+    if !loads.is_empty() {
+        rule.add_unsupported("meta", index);
     }
     rule.verdict = rule.matches.pop().unwrap_or_default();
     rule
