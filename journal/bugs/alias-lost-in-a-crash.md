@@ -12,6 +12,6 @@ Both tests failed before the fixes. No successor can derive such an alias: a /10
 ## A hung disk
 
 At first each alias waited up to 5 s for the disk, and a model tester measured that delay at each first contact on a frozen file system. The timeout now belongs to the write: once that has
-taken 1.5 s, no alias waits for it. The same script measures 1.55 s for the first peer and 0.03 s for the second. The test is `a_hung_disk_delays_only_the_first_new_alias`, which was not run without the fix.
+taken 1.5 s, no alias waits for it. The same script measures 1.55 s for the first peer and 0.03 s for the second. The test is `a_hung_disk_delays_only_the_first_new_alias`, which failed before the fix.
 
 A gateway without a working disk or a standby can either stop its clients' new contacts, or assign aliases that a crash loses. It does the latter, which is a known issue.

@@ -24,7 +24,7 @@ Three rules that looked only at the machine failed in turn. Model testers found 
 Addresses, carriers and routes do not identify a network, and its hosts do. `lan_interface.rs` stores the interface and up to 32 hosts, and moves only to an interface on which one answers with its
 stored MAC address. MAC addresses that many networks share (VRRP, HSRP, those derived from the IP address) are not stored. Without a record, several interfaces have to be on one segment.
 
-The testers' scripts failed before this fix and pass with it. The project's tests were written with the fix, and were not run without it:
+The testers' scripts failed before this fix and pass with it. These tests fail without it too, but already where they read the new record or status field:
 `a_gateway_follows_its_lan_to_an_interface_that_had_the_subnet_beside_its_own`, `a_gateway_waits_for_its_lan_while_only_another_network_has_the_subnet`,
 `a_gateway_does_not_move_to_an_interface_that_drops_a_second_mac_address` and `a_new_gateway_chooses_neither_of_two_networks_with_the_subnet`.
 
