@@ -9,9 +9,9 @@ The first start then opened a port that the host denied on the old interface.
 | a model tester | Every rule, at the next start of a filtering machine that was taken back, because the boot record made that look like a reboot | The interface's alias names the data directory, and `remove-tun` deletes the record | `the_start_after_a_machine_was_taken_back_checks_its_firewall` |
 | a model tester | `-m devgroup`, and the strong-host rule `fib daddr . iif type`, which cut the machine off. Every unknown expression was compared as bytes, and so taken as independent of the interface | `devgroup` is evaluated. Only listed expressions count as independent, and any other refuses the start | `the_first_start_refuses_each_expression_that_can_depend_on_the_interface` |
 
-The tests failed before the fixes. A `remove-tun` after a reboot finds no interface, and leaves the record. `tc` filters are still not read.
-
+The tests failed before the fixes. `tc` filters are still not read.
 
 **After a reboot.** A model tester showed that `remove-tun` leaves the record if the interface is gone, because only its alias names the data directory. No fix was tried yet. `close-ranges` could
 record the directory under `/run`. `a_machine_that_is_taken_back_after_a_reboot_checks_its_firewall` is expected to fail.
+
 **Cost.** If `ip_tables` is built into the kernel, the check without root creates the empty tables. Some harmless rules refuse the start too, such as one with an ipset of addresses and ports.
