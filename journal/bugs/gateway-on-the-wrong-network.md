@@ -30,3 +30,7 @@ The testers' scripts failed before this fix and pass with it. These tests fail w
 
 **Cost.** If the interface and every stored host are replaced at once, the operator has to delete the record. A first start that sees only the other network records that one: it has the same
 inputs as a correct first start, so only an option that names the interface could tell them apart.
+
+**A third review.** A model tester showed that a virtual machine which booted without its LAN's NIC took the other one, which then had the same name, for a recreated interface. A name alone now counts only if no host
+can be probed. A renamed interface with no stored host, as behind a VRRP router, is found by its MAC address. `a_name_or_a_mac_address_alone_identifies_an_interface_only_without_known_hosts` covers both. An unplugged
+spare port with the subnet still stops a first start, because it equals a LAN whose switch is down beside another network.

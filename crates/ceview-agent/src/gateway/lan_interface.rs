@@ -192,13 +192,22 @@ impl InterfaceSelector {
 }
 
 impl LanRecord {
-    /// Names can be swapped at a boot, and VLANs share a MAC address, so both have to match. A virtual
-    /// interface that was created again has only its name.
+    /// Names can be swapped at a boot, and VLANs share a MAC address, so both have to match. Without a host
+    /// to probe, one suffices: the MAC address of a renamed interface, or the name of a virtual one that was
+    /// created again.
     fn find_interface<'a>(&self, interfaces: &'a [Interface]) -> Option<&'a Interface> {
-        let named = interfaces.iter().find(|it| it.name == self.interface_name)?;
-        let is_recreated = [named.get_mac(), self.interface_mac].iter().all(|mac| mac[0] & 2 != 0)
-            && interfaces.iter().all(|it| it.get_mac() != self.interface_mac);
-        (named.get_mac() == self.interface_mac || is_recreated).then_some(named)
+        let named = interfaces.iter().find(|it| it.name == self.interface_name);
+        let unchanged = named.filter(|it| it.get_mac() == self.interface_mac);
+        if unchanged.is_some() || !self.hosts.is_empty() {
+            return unchanged;
+        }
+        let is_local = |mac: MacAddress| mac[0] & 2 != 0;
+        match Vec::from_iter(interfaces.iter().filter(|it| it.get_mac() == self.interface_mac))[..]
+        {
+            [renamed] => Some(renamed),
+            [] => named.filter(|it| is_local(it.get_mac()) && is_local(self.interface_mac)),
+            _ => None,
+        }
     }
 
     /// Returns whether one of `hosts` answers on `interface` with its recorded MAC address.
@@ -323,6 +332,43 @@ fn list_interfaces(router_address: Ipv4Addr) -> anyhow::Result<Vec<Interface>> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_name_or_a_mac_address_alone_identifies_an_interface_only_without_known_hosts() {
+        let build_interface = |name: &str, last_octet| {
+            let address = libc::sockaddr_ll {
+                sll_family: libc::AF_PACKET as u16,
+                sll_protocol: 0,
+                sll_ifindex: 2,
+                sll_hatype: libc::ARPHRD_ETHER,
+                sll_pkttype: 0,
+                sll_halen: 6,
+                sll_addr: [0x52, 0x54, 0, 0, 0, last_octet, 0, 0],
+            };
+            // SAFETY: the pointer is that of a whole `sockaddr_ll`.
+            let link = unsafe {
+                <LinkAddr as nix::sys::socket::SockaddrLike>::from_raw(
+                    (&raw const address).cast(),
+                    None,
+                )
+            };
+            [Interface { name: name.into(), link: link.unwrap(), subnet: None, has_carrier: true }]
+        };
+        let mut record = LanRecord {
+            network: "192.168.1.0/24".parse().unwrap(),
+            interface_name: "eth0".into(),
+            interface_mac: [0x52, 0x54, 0, 0, 0, 1],
+            hosts: BTreeMap::new(),
+        };
+        let test_cases = [("eth0", 1), ("eth0", 2), ("enp1s0", 1), ("enp1s0", 2)];
+        let list_matches = |record: &LanRecord| {
+            test_cases
+                .map(|(name, octet)| record.find_interface(&build_interface(name, octet)).is_some())
+        };
+        assert_eq!(list_matches(&record), [true, true, true, false]);
+        record.hosts.insert(Ipv4Addr::new(192, 168, 1, 40), [4; 6]);
+        assert_eq!(list_matches(&record), [true, false, false, false]);
+    }
 
     #[test]
     fn the_record_keeps_a_bounded_number_of_hosts_that_no_other_network_has() {

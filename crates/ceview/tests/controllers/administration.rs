@@ -135,6 +135,9 @@ fn requests_about_controllers_are_audited_with_the_operator_and_survive_a_restor
     ];
     assert_eq!(list_messages("ada"), expected);
     assert_eq!(list_messages("backups"), ["request to download a backup"]);
+    let find_first = |text| entries.iter().rev().position(|it| it.message.contains(text)).unwrap();
+    let backup_index = entries.iter().rev().position(|it| it.actor.as_deref() == Some("backups"));
+    assert!(backup_index > Some(find_first("retire the earlier")));
     assert!(list_messages("grace (local account)")[0].starts_with("restore generation "));
 }
 
