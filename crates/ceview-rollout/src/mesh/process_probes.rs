@@ -43,15 +43,12 @@ impl Mesh {
             return ProbeState::Unanswered;
         }
         let Some(probe) = node.instances.probe() else { return ProbeState::Required };
-        let is_answered = self.get_acked(node.id()) >= probe.generation;
-        if !is_answered && self.now() < probe.timeout_at {
-            ProbeState::Pending
-        } else if probe.lock_id != lock_id {
-            ProbeState::Required
-        } else if is_answered {
-            ProbeState::Answered
-        } else {
-            ProbeState::Unanswered
+        match self.get_acked(node.id()) >= probe.generation {
+            // An answer may be older than another process's start. The lack of one holds for each.
+            true if probe.lock_id == lock_id => ProbeState::Answered,
+            true => ProbeState::Required,
+            false if self.now() < probe.timeout_at => ProbeState::Pending,
+            false => ProbeState::Unanswered,
         }
     }
 

@@ -173,3 +173,18 @@ fn an_exact_copy_is_refused_if_the_connected_process_answers_its_probe() {
     fleet.take_offline("server");
     assert_eq!(connect_with_history(&mut fleet, 3, LeaseHistory::Refused), Ok(()));
 }
+
+#[test]
+fn a_second_reboot_waits_for_no_second_probe() {
+    let mut fleet = build_site_with_scanner(Capabilities::SUPPORTED);
+    connect_with_history(&mut fleet, 1, LeaseHistory::Empty).unwrap();
+    fleet.freeze("server");
+    fleet.report("server", Report::ProbeProcess(LockId(2)));
+    let hello = Hello { head: Some(fleet.get_view("server").head), ..build_hello(1, 3) };
+    let request = AdmissionRequest::new(hello, get_server_keys(0).identity);
+    let admission = request.admit(&fleet.mesh, REPLICA);
+    assert!(matches!(admission, Admission::Reject(Rejection::Unavailable)), "{admission:?}");
+    fleet.run_for(fleet.mesh.settings().step_timeout);
+    let admission = request.admit(&fleet.mesh, REPLICA);
+    assert!(matches!(admission, Admission::Accept(..)), "{admission:?}");
+}
