@@ -11,7 +11,7 @@ use smol_str::SmolStr;
 
 use crate::devices::Device;
 use crate::node_map::iter_ids;
-use crate::{Behavior, CompiledPolicy, Mesh, Node, Refusal};
+use crate::{Behavior, CompiledPolicy, Hold, Mesh, Node, Refusal};
 
 /// For this long after a restore, a policy may have been written for the lost history.
 pub(super) const LOST_POLICY_PERIOD: Duration = Duration::from_secs(30 * 86_400);
@@ -64,6 +64,24 @@ impl Mesh {
         for node_id in self.common.members.list_ids(|node| node.record.first_epoch.is_none()) {
             self.common.members.set_first_epoch(node_id, epoch);
         }
+    }
+
+    /// Refuses to choose an address for the new node `name` while a lost node may have any unused one.
+    pub(super) fn check_automatic_address(&self, name: &str) -> Result<(), Refusal> {
+        let hold = self.common.members.recovery().get_removal_hold(self.now());
+        if !self.common.version.supports(Behavior::UnconfirmedAddresses)
+            || hold != Some(Hold::LostNodes { lease_end: None })
+        {
+            return Ok(());
+        }
+        Err(Refusal::conflict(format!(
+            "{name} gets no automatic address, because a node that the restore lost may have it"
+        ))
+        .with_help(format!(
+            "run `ceview node confirm-down {}` once those nodes have stopped, or reserve the name \
+             with an address in `ceview inventory import`",
+            Node::LOST_NODES_NAME
+        )))
     }
 
     /// Records that the address of the new node `node_id` was chosen automatically. The lost history

@@ -129,8 +129,11 @@ impl Mesh {
                 self.exclusions.validate_address(address, name)?;
                 address
             }
-            None => (allocators.target.find_free(&mut self.addresses, range))
-                .map_err(|refusal| self.attribute_withheld_addresses(refusal))?,
+            None => {
+                self.check_automatic_address(name)?;
+                (allocators.target.find_free(&mut self.addresses, range))
+                    .map_err(|refusal| self.attribute_withheld_addresses(refusal))?
+            }
         };
         let Some(renumber) = self.renumber.as_mut().filter(|it| it.is_moving_all()) else {
             return Ok(Addresses::Single(new));
