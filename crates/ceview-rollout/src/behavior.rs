@@ -144,7 +144,7 @@ pub enum Behavior {
     DroppedAcceptors,
     /// The confirmation that a gateway is down ends its devices' instances in the same entry (R28).
     ImmediateGatewayStops,
-    /// No address is chosen automatically while a node that a restore lost may have it (R21).
+    /// A range with few free addresses gives none automatically while a lost node may have it (R21).
     UnconfirmedAddresses,
 }
 

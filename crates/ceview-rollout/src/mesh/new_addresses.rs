@@ -130,7 +130,7 @@ impl Mesh {
                 address
             }
             None => {
-                self.check_automatic_address(name)?;
+                self.check_automatic_address(name, range)?;
                 (allocators.target.find_free(&mut self.addresses, range))
                     .map_err(|refusal| self.attribute_withheld_addresses(refusal))?
             }
