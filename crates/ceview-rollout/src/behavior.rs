@@ -144,8 +144,6 @@ pub enum Behavior {
     DroppedAcceptors,
     /// The confirmation that a gateway is down ends its devices' instances in the same entry (R28).
     ImmediateGatewayStops,
-    /// A range with few free addresses gives none automatically while a lost node may have it (R21).
-    UnconfirmedAddresses,
 }
 
 impl Behavior {

@@ -9,16 +9,12 @@ use ipnet::Ipv4Net;
 use roaring::RoaringBitmap;
 use smol_str::SmolStr;
 
-use crate::address_pool::get_host_bounds;
 use crate::devices::Device;
 use crate::node_map::iter_ids;
-use crate::{Behavior, CompiledPolicy, Hold, Mesh, Node, Refusal};
+use crate::{Behavior, CompiledPolicy, Mesh, Node, Refusal};
 
 /// For this long after a restore, a policy may have been written for the lost history.
 pub(super) const LOST_POLICY_PERIOD: Duration = Duration::from_secs(30 * 86_400);
-/// With this many free addresses, a new node is unlikely to get a lost one's. A refusal would stop the
-/// ephemeral nodes of a large fleet for as long as one lost node is away.
-const MIN_FREE_ADDRESS_COUNT: usize = 1024;
 
 /// Makes two restores of one backup allocate different addresses. It is a fraction of 2^32.
 #[derive(Clone, Copy, Debug)]
@@ -68,34 +64,6 @@ impl Mesh {
         for node_id in self.common.members.list_ids(|node| node.record.first_epoch.is_none()) {
             self.common.members.set_first_epoch(node_id, epoch);
         }
-    }
-
-    /// Refuses to choose an address in `range` for the new node `name` while lost nodes may run, and may have
-    /// much of that range.
-    pub(super) fn check_automatic_address(
-        &self,
-        name: &str,
-        range: Ipv4Net,
-    ) -> Result<(), Refusal> {
-        let (first, last) = get_host_bounds(range);
-        let free_count =
-            ((last - first + 1) as usize).saturating_sub(self.common.members.by_name().len());
-        let hold = self.common.members.recovery().get_removal_hold(self.now());
-        if !self.common.version.supports(Behavior::UnconfirmedAddresses)
-            || hold != Some(Hold::LostNodes { lease_end: None })
-            || free_count >= MIN_FREE_ADDRESS_COUNT
-        {
-            return Ok(());
-        }
-        Err(Refusal::conflict(format!(
-            "{name} gets no automatic address, because nodes that the restore lost may have the \
-             free addresses of {range}"
-        ))
-        .with_help(format!(
-            "run `ceview node confirm-down {}` once those nodes have stopped, or reserve the name \
-             with an address in `ceview inventory import`",
-            Node::LOST_NODES_NAME
-        )))
     }
 
     /// Records that the address of the new node `node_id` was chosen automatically. The lost history

@@ -129,11 +129,8 @@ impl Mesh {
                 self.exclusions.validate_address(address, name)?;
                 address
             }
-            None => {
-                self.check_automatic_address(name, range)?;
-                (allocators.target.find_free(&mut self.addresses, range))
-                    .map_err(|refusal| self.attribute_withheld_addresses(refusal))?
-            }
+            None => (allocators.target.find_free(&mut self.addresses, range))
+                .map_err(|refusal| self.attribute_withheld_addresses(refusal))?,
         };
         let Some(renumber) = self.renumber.as_mut().filter(|it| it.is_moving_all()) else {
             return Ok(Addresses::Single(new));

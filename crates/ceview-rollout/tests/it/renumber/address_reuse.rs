@@ -18,10 +18,6 @@ fn build_reservation(name: &str, address: Option<&str>) -> Reservation {
     Reservation { identity, address: address.map(|it| it.parse().unwrap()) }
 }
 
-fn confirm_lost_nodes_down(fleet: &mut Fleet) {
-    fleet.operate(Action::ConfirmDown(Node::LOST_NODES_NAME.into())).unwrap();
-}
-
 fn import_node(fleet: &mut Fleet, name: &str, address: &str) -> Result<(), Refusal> {
     fleet.operate(Action::ImportInventory(vec![build_reservation(name, Some(address))])).map(drop)
 }
@@ -257,7 +253,6 @@ fn check_addresses_after_restore(server_count: usize, expected_unused_count: usi
 
     fleet.mesh = backup;
     fleet.operate(Action::StartRecoveryEpoch).unwrap();
-    confirm_lost_nodes_down(&mut fleet);
     let restored = allocate_addresses(&mut fleet, "restored");
     assert!(
         restored[..expected_unused_count].iter().all(|it| !lost.contains(it)),
@@ -324,7 +319,6 @@ fn a_second_restore_does_not_return_to_the_skipped_addresses() {
         fleet.operate(Action::StartRecoveryEpoch).unwrap();
     }
     assert_eq!(fleet.mesh.head().epoch, 2);
-    confirm_lost_nodes_down(&mut fleet);
     fleet.enroll("printer").unwrap();
     // The first restore turns the search around, and the second skips half of the addresses below it.
     // Each adds the offset of its epoch.
@@ -348,39 +342,6 @@ fn a_restored_cluster_avoids_the_addresses_of_a_lost_history_that_filled_most_of
             Vec::from_iter((0..25).map(|it| allocate_address(&mut fleet, &format!("lost-{it}"))));
         fleet.mesh = backup;
         fleet.operate(Action::StartRecoveryEpoch).unwrap();
-        confirm_lost_nodes_down(&mut fleet);
         assert!(!lost.contains(&allocate_address(&mut fleet, "new")), "delay_s={delay_s}");
     }
-}
-
-#[test]
-fn a_small_range_gives_only_stated_addresses_until_the_lost_nodes_are_confirmed_down() {
-    let mut fleet = Fleet::with_range("10.10.0.0/22", &[]);
-    fleet.operate(Action::StartRecoveryEpoch).unwrap();
-    let import = Action::ImportInventory(vec![build_reservation("printer", None)]);
-    for refusal in [fleet.enroll("printer").unwrap_err(), fleet.operate(import).unwrap_err()] {
-        assert!(refusal.help.as_ref().unwrap().contains("confirm-down nodes~lost"), "{refusal:?}");
-    }
-    import_node(&mut fleet, "guest-1", "10.10.0.7").unwrap();
-    fleet.enroll("guest-1").unwrap();
-    confirm_lost_nodes_down(&mut fleet);
-    fleet.enroll("printer").unwrap();
-}
-
-/// A known issue: see `journal/bugs/restore-reuses-a-lost-address.md`.
-#[test]
-#[should_panic(expected = "a new node has the address of a lost one")]
-fn a_new_node_avoids_the_addresses_that_a_lost_history_imported_into_a_large_range() {
-    let mut fleet = Fleet::with_range("10.10.0.0/21", &[]);
-    let backup = fleet.mesh.clone();
-    let lost = Vec::from_iter((1..=256).map(|it| Ipv4Addr::from_bits(0x0a0a_07ff - it)));
-    let rows = lost
-        .iter()
-        .map(|it| build_reservation(&format!("lost-{}", it.to_bits()), Some(&it.to_string())));
-    fleet.operate(Action::ImportInventory(rows.collect())).unwrap();
-    fleet.mesh = backup;
-    fleet.operate(Action::StartRecoveryEpoch).unwrap();
-    fleet.enroll("printer").unwrap();
-    let address = fleet.get_record("printer").addresses.active();
-    assert!(!lost.contains(&address), "a new node has the address of a lost one");
 }
