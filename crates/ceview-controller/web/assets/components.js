@@ -2,9 +2,15 @@
 
 import { formatQuery } from "./api.js";
 import { createElement } from "./dom.js";
-import { formatCount, formatLabel, formatRelativeTime, formatTimestamp } from "./format.js";
+import {
+  formatCount,
+  formatLabel,
+  formatQuantity,
+  formatRelativeTime,
+  formatTimestamp,
+} from "./format.js";
 
-/** @import { Change, Content, Page } from "../types.d.ts" */
+/** @import { Change, Content, Overview, Page } from "../types.d.ts" */
 
 export const PAGE_SIZE = 50;
 
@@ -56,6 +62,32 @@ export function renderSkip(successorId, isUndone) {
     createElement("b", ["Skipped by ", renderChangeLink(successorId)]),
     isUndone !== undefined && `, which ${effect}`,
     ". No node has had its rules.",
+  ]);
+}
+
+/**
+ * Returns the staged or unconfirmed change of `part`, if a destination is on its rules.
+ * @param {Overview} overview
+ * @param {string | null} part
+ */
+export function findAdvancedChange({ open_changes }, part) {
+  return open_changes.find(
+    (change) =>
+      (change.part ?? "main") === (part ?? "main") && (change.stage?.advanced_count ?? 0) > 0,
+  );
+}
+
+/**
+ * @param {Change | undefined} change A result of `findAdvancedChange`.
+ * @param {string} remark
+ */
+export function renderStageNote(change, remark) {
+  if (!change?.stage) return null;
+  const { advanced_count, destination_count } = change.stage;
+  const total = formatQuantity(destination_count, "destination");
+  return createElement("p.cause", [
+    renderChangeLink(change.id),
+    ` is in force at ${formatCount(advanced_count)} of ${total} whose rules it changes. ${remark}`,
   ]);
 }
 

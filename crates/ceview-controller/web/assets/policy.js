@@ -3,6 +3,7 @@
 import { renderAccessGrants } from "./access.js";
 import { ApiError, createCache, fetchJson } from "./api.js";
 import {
+  findAdvancedChange,
   renderBadge,
   renderCard,
   renderChangeBadge,
@@ -11,6 +12,7 @@ import {
   renderNote,
   renderPager,
   renderSkip,
+  renderStageNote,
   renderTable,
   renderTime,
 } from "./components.js";
@@ -18,7 +20,7 @@ import { renderFlowDiff, renderTextDiff } from "./diff.js";
 import { createElement } from "./dom.js";
 import { formatCount } from "./format.js";
 
-/** @import { Page, PolicyDiff, PolicyPart, PolicyVersion, View } from "../types.d.ts" */
+/** @import { Change, Page, PolicyDiff, PolicyPart, PolicyVersion, View } from "../types.d.ts" */
 
 const VERSION_PAGE_SIZE = 15;
 
@@ -31,7 +33,8 @@ export async function renderPolicy(parameters, overview) {
   const parts = await fetchJson("parts");
   // A restore reuses IDs in a new epoch, and a start or an abort changes the base of a queued version.
   const queues = parts.map(({ policy_id, queued_count }) => `${policy_id}:${queued_count}`);
-  const versions = await renderVersions(parameters, `${overview.epoch}/${queues}`);
+  const advanced = findAdvancedChange(overview, parameters.get("part"));
+  const versions = await renderVersions(parameters, `${overview.epoch}/${queues}`, advanced);
   const grants = renderAccessGrants(await fetchJson("access"));
   return [grants, versions, parts.length > 1 && renderParts(parts)];
 }
@@ -57,8 +60,9 @@ function renderParts(parts) {
 /**
  * @param {URLSearchParams} parameters
  * @param {string} revision Changes whenever a diff can.
+ * @param {Change | undefined} advanced The staged change, if a destination is on its rules.
  */
-async function renderVersions(parameters, revision) {
+async function renderVersions(parameters, revision, advanced) {
   const [after, part] = [parameters.get("after"), parameters.get("part")];
   /** @type {Page<PolicyVersion>} */
   const page = await fetchJson("policy/versions", { limit: VERSION_PAGE_SIZE, after, part });
@@ -73,7 +77,7 @@ async function renderVersions(parameters, revision) {
     return renderLink(
       [
         createElement("b", `#${id}`),
-        state !== "superseded" && renderVersionBadge(version),
+        state !== "superseded" && renderVersionBadges(version, advanced),
         createElement("span.muted", [`${actor}, `, renderTime(saved_unix_ms)]),
       ],
       "policy",
@@ -85,14 +89,25 @@ async function renderVersions(parameters, revision) {
     page.items.find(({ id }) => id === selectedId) ?? (await fetchVersion(selectedId, part));
   return createElement("div.sidebar-layout", [
     renderCard("Versions", [versions, renderPager(page, "policy", parameters)], part),
-    createElement("div.stack", await renderVersion(selected, revision, part)),
+    createElement("div.stack", await renderVersion(selected, revision, part, advanced)),
   ]);
 }
 
-/** @param {Pick<PolicyVersion, "state"> & Partial<PolicyVersion>} version */
-function renderVersionBadge({ state, skipped_by, change }) {
+/**
+ * @param {Pick<PolicyVersion, "id" | "state"> & Partial<PolicyVersion>} version
+ * @param {Change | undefined} advanced
+ */
+function renderVersionBadges({ id, state, skipped_by, change }, advanced) {
   if (skipped_by) return renderBadge("skipped");
-  return change?.stage ? renderChangeBadge(change) : renderBadge(state);
+  // The API keeps the old version `in_force` until the staged change is released.
+  const isPartial = (advanced?.held_node_count ?? 0) > 0;
+  if (change?.stage) {
+    const extent = isPartial ? "partly_in_force" : "in_force";
+    return [renderChangeBadge(change), id === advanced?.id && renderBadge(extent)];
+  }
+  if (advanced && state === "in_force")
+    return renderBadge(isPartial ? "partly_in_force" : "returns_on_abort");
+  return renderBadge(state);
 }
 
 /**
@@ -109,13 +124,14 @@ async function fetchVersion(id, part) {
  * @param {Pick<PolicyVersion, "id" | "state"> & Partial<PolicyVersion>} version
  * @param {string} revision
  * @param {string | null} part
+ * @param {Change | undefined} advanced
  */
-async function renderVersion(version, revision, part) {
+async function renderVersion(version, revision, part, advanced) {
   const { id, state, description, message, actor, saved_unix_ms } = version;
   const { result: diff } = await fetchCachedDiff(`${revision}/${part}/${id}/${saved_unix_ms}`, () =>
     fetchJson("policy/diff", { to: id, part }),
   );
-  const title = [`Policy #${id}`, renderVersionBadge(version)];
+  const title = [`Policy #${id}`, renderVersionBadges(version, advanced)];
   const aside =
     state === "superseded" &&
     renderLink("Impact of a rollback", "impact", {
@@ -125,6 +141,9 @@ async function renderVersion(version, revision, part) {
   const skip = version.skipped_by
     ? renderSkip(version.skipped_by, version.change?.is_undone)
     : null;
+  const stage =
+    (state === "in_force" || id === advanced?.id) &&
+    renderStageNote(advanced, "An abort returns them to the previous version.");
   const fields = description
     ? renderFields([
         ["Change", description],
@@ -133,7 +152,7 @@ async function renderVersion(version, revision, part) {
       ])
     : null;
   if (diff instanceof ApiError)
-    return renderCard(title, [skip, fields, renderNote(diff.message)], aside);
+    return renderCard(title, [skip, stage, fields, renderNote(diff.message)], aside);
   const hasStarted =
     state === "in_force" ||
     state === "superseded" ||
@@ -141,7 +160,7 @@ async function renderVersion(version, revision, part) {
   return [
     renderCard(
       title,
-      [skip, fields, renderTextDiff(diff.text_diff)],
+      [skip, stage, fields, renderTextDiff(diff.text_diff)],
       [diff.from > 0 && `compared with #${diff.from} `, aside],
     ),
     renderFlowDiff(diff.flows, hasStarted),

@@ -2,12 +2,14 @@
 
 import { ApiError, createCache, fetchJson } from "./api.js";
 import {
+  findAdvancedChange,
   getListLimit,
   renderCard,
   renderLink,
   renderNodeLink,
   renderNote,
   renderOmissions,
+  renderStageNote,
   renderTable,
   renderTime,
 } from "./components.js";
@@ -51,7 +53,7 @@ export async function renderUsage(parameters, overview) {
   const version = await fetchRuleVersion(parts, overview);
   const cards = [];
   for (const name of names.slice(0, MAX_PART_COUNT))
-    cards.push(await renderPartUsage(name, parts, parameters, version));
+    cards.push(await renderPartUsage(name, parts, parameters, version, overview));
   const links = names
     .slice(MAX_PART_COUNT)
     .map((part) => [renderLink(part, "usage", { part }), " "]);
@@ -63,8 +65,9 @@ export async function renderUsage(parameters, overview) {
  * @param {PolicyPart[]} parts
  * @param {URLSearchParams} parameters
  * @param {string} version
+ * @param {Overview} overview
  */
-async function renderPartUsage(name, parts, parameters, version) {
+async function renderPartUsage(name, parts, parameters, version, overview) {
   const fetchCachedUsage = usageCaches.get(name) ?? createCache(300_000);
   usageCaches.set(name, fetchCachedUsage);
   const part = parts.length > 1 || name !== "main" ? name : null;
@@ -95,6 +98,7 @@ async function renderPartUsage(name, parts, parameters, version) {
       (unknownCount > 0 ? `, ${formatCount(unknownCount)} unknown` : "") +
       (parts.length > 1 ? ` in part ${name}` : ""),
     [
+      renderStageNote(findAdvancedChange(overview, name), "These are the previous rules."),
       renderCoverage(usage),
       renderTable(
         [">Line", "Last used", ">Open", "Rule"],

@@ -230,3 +230,32 @@ test("usage follows the end of a stage, and the start of an access grant", async
   await cluster.runCommand("access", "grant", "tag:truck", "tag:dock", "22", "--for=1h");
   await query;
 });
+
+test("the versions say where a staged change is in force", async () => {
+  await cluster.startAgent("truck", 1, "tag:truck");
+  await cluster.startAgent("dock", 2, "tag:dock");
+  const previous = await applyPorts(["tcp:1"]);
+  const { id } = await applyPorts(["tcp:2"], ["--staged", "--revert-after=1h", "--wait=running"]);
+  const findBadges = (versionId) => page.locator(`.version[href$="id=${versionId}"] .badge`);
+  const waitForBadge = (versionId, text) =>
+    findBadges(versionId).getByText(text, { exact: true }).waitFor();
+  await page.goto(`${url}#policy`);
+  await waitForBadge(previous.id, "In force");
+  assert.deepEqual(await findBadges(id).allTextContents(), ["Staged"]);
+
+  await cluster.runCommand("change", "advance", id, "--node", "dock-1");
+  for (const versionId of [previous.id, id]) await waitForBadge(versionId, "Partly in force");
+  for (const screen of ["policy", "usage"]) {
+    await page.goto(`${url}#${screen}`);
+    await findCard(screen === "policy" ? "Versions" : "unused").waitFor();
+    await waitForText(`#${id} is in force at 1 of 2 destinations`);
+  }
+
+  await page.goto(`${url}#policy`);
+  await cluster.runCommand("change", "advance", id, "--all");
+  await waitForBadge(id, "In force");
+  await waitForBadge(previous.id, "Returns on abort");
+
+  await cluster.runCommand("change", "abort", id, "--wait", "aborted");
+  await waitForBadge(previous.id, "In force");
+});
