@@ -20,10 +20,8 @@ const SOURCE_GROUP_COUNT: usize = 4096;
 /// A permit of the shared pool, or one of the reserved pool with that of its source.
 pub type HandshakePermit = (OwnedSemaphorePermit, Option<OwnedSemaphorePermit>);
 
-pub struct HandshakeLimit {
-    max_silent_count: usize,
-    /// Connections without a ClientHello, oldest first. Dropping a sender closes one.
-    silent_connections: Mutex<VecDeque<oneshot::Sender<()>>>,
+/// A semaphore that no single source address can exhaust.
+pub struct SourceSemaphore {
     shared_permits: Arc<Semaphore>,
     /// A source holds at most one of these, so those that stall leave them to the others.
     reserved_permits: Arc<Semaphore>,
@@ -32,19 +30,59 @@ pub struct HandshakeLimit {
     hasher: RandomState,
 }
 
+impl SourceSemaphore {
+    pub fn new(shared_count: usize, reserved_count: usize) -> Self {
+        let create_permits = |count| Arc::new(Semaphore::new(count));
+        Self {
+            shared_permits: create_permits(shared_count),
+            reserved_permits: create_permits(reserved_count),
+            source_permits: (0..SOURCE_GROUP_COUNT).map(|_| create_permits(1)).collect(),
+            hasher: RandomState::new(),
+        }
+    }
+
+    pub async fn acquire_permit(&self, source: IpAddr) -> Option<HandshakePermit> {
+        let reserved = async {
+            let source_permit = self.get_source_permits(source).acquire_owned().await.ok()?;
+            Some((self.reserved_permits.clone().acquire_owned().await.ok()?, Some(source_permit)))
+        };
+        tokio::select! {
+            biased;
+            permit = reserved => permit,
+            permit = self.shared_permits.clone().acquire_owned() => Some((permit.ok()?, None)),
+        }
+    }
+
+    pub fn try_acquire_permit(&self, source: IpAddr) -> Option<HandshakePermit> {
+        let acquire_reserved = || {
+            let source_permit = self.get_source_permits(source).try_acquire_owned().ok()?;
+            Some((self.reserved_permits.clone().try_acquire_owned().ok()?, Some(source_permit)))
+        };
+        acquire_reserved()
+            .or_else(|| Some((self.shared_permits.clone().try_acquire_owned().ok()?, None)))
+    }
+
+    fn get_source_permits(&self, source: IpAddr) -> Arc<Semaphore> {
+        self.source_permits[self.hasher.hash_one(source) as usize % SOURCE_GROUP_COUNT].clone()
+    }
+}
+
+pub struct HandshakeLimit {
+    max_silent_count: usize,
+    /// Connections without a ClientHello, oldest first. Dropping a sender closes one.
+    silent_connections: Mutex<VecDeque<oneshot::Sender<()>>>,
+    permits: SourceSemaphore,
+}
+
 impl HandshakeLimit {
     /// One source address gets at most three quarters of `max_handshake_count`, and each further one
     /// can take only one permit of the last quarter.
     pub fn new(max_handshake_count: usize, max_silent_count: usize) -> Self {
-        let create_permits = |count| Arc::new(Semaphore::new(count));
         let shared_count = max_handshake_count * 3 / 4 - 1;
         Self {
             max_silent_count,
             silent_connections: Mutex::default(),
-            shared_permits: create_permits(shared_count),
-            reserved_permits: create_permits(max_handshake_count - shared_count),
-            source_permits: (0..SOURCE_GROUP_COUNT).map(|_| create_permits(1)).collect(),
-            hasher: RandomState::new(),
+            permits: SourceSemaphore::new(shared_count, max_handshake_count - shared_count),
         }
     }
 
@@ -72,30 +110,12 @@ impl HandshakeLimit {
 
     /// Waits for a turn to compute a handshake with `source`.
     pub async fn acquire_permit(&self, source: IpAddr) -> Option<HandshakePermit> {
-        let reserved = async {
-            let source_permit = self.get_source_permits(source).acquire_owned().await.ok()?;
-            Some((self.reserved_permits.clone().acquire_owned().await.ok()?, Some(source_permit)))
-        };
-        tokio::select! {
-            biased;
-            permit = reserved => permit,
-            permit = self.shared_permits.clone().acquire_owned() => Some((permit.ok()?, None)),
-            () = tokio::time::sleep(PERMIT_TIMEOUT) => None,
-        }
+        tokio::time::timeout(PERMIT_TIMEOUT, self.permits.acquire_permit(source)).await.ok()?
     }
 
     /// Like [`Self::acquire_permit`], for a listener that does not bound its waiting connections.
     pub fn try_acquire_permit(&self, source: IpAddr) -> Option<HandshakePermit> {
-        let acquire_reserved = || {
-            let source_permit = self.get_source_permits(source).try_acquire_owned().ok()?;
-            Some((self.reserved_permits.clone().try_acquire_owned().ok()?, Some(source_permit)))
-        };
-        acquire_reserved()
-            .or_else(|| Some((self.shared_permits.clone().try_acquire_owned().ok()?, None)))
-    }
-
-    fn get_source_permits(&self, source: IpAddr) -> Arc<Semaphore> {
-        self.source_permits[self.hasher.hash_one(source) as usize % SOURCE_GROUP_COUNT].clone()
+        self.permits.try_acquire_permit(source)
     }
 }
 

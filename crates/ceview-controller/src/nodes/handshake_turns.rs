@@ -3,6 +3,7 @@
 //! A node behind a proxy needs one only if it says that it can wait. Any other would dial directly
 //! after a wait, which costs more packets.
 
+use std::net::IpAddr;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
@@ -10,6 +11,7 @@ use ceview_session::{AdmissionPacer, InterfaceState, Recovery, TurnKind, TurnQue
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
 
+use crate::handshake_limit::{HandshakePermit, SourceSemaphore};
 use crate::live_count::LiveCount;
 use crate::raft::Replica;
 
@@ -19,6 +21,9 @@ const MAX_PENDING_COUNT: usize = 256;
 /// The same for direct sessions, until their first decision. The rest of the handshake permits stays
 /// free for failovers.
 const MAX_PENDING_DIRECT_COUNT: usize = super::MAX_HANDSHAKE_COUNT / 2;
+/// This many more can be pending, one for each source address. A node therefore does not wait behind
+/// the stalled handshakes of another address.
+const RESERVED_PENDING_DIRECT_COUNT: usize = 128;
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
@@ -37,7 +42,7 @@ impl DirectTurns {
 pub struct HandshakeTurns {
     /// Follows this controller's own interface.
     direct: Mutex<DirectTurns>,
-    pending_direct: Semaphore,
+    pending_direct: SourceSemaphore,
     /// Follows all controllers' interfaces, because an admitted node also queries the others' relays.
     proxied: Semaphore,
     pending: Semaphore,
@@ -51,7 +56,10 @@ impl Default for HandshakeTurns {
     fn default() -> Self {
         Self {
             direct: Mutex::default(),
-            pending_direct: Semaphore::new(MAX_PENDING_DIRECT_COUNT),
+            pending_direct: SourceSemaphore::new(
+                MAX_PENDING_DIRECT_COUNT,
+                RESERVED_PENDING_DIRECT_COUNT,
+            ),
             proxied: Semaphore::new(0),
             pending: Semaphore::new(MAX_PENDING_COUNT),
             active_uplink_count: LiveCount::default(),
@@ -64,9 +72,13 @@ impl Default for HandshakeTurns {
 impl HandshakeTurns {
     /// For a node's own connection, its connection to the relay, or an uplink. The caller holds the
     /// result as long as its handshake permit.
-    pub async fn wait_for_direct_turn(&self, kind: TurnKind) -> Option<SemaphorePermit<'_>> {
+    pub async fn wait_for_direct_turn(
+        &self,
+        kind: TurnKind,
+        source: IpAddr,
+    ) -> Option<HandshakePermit> {
         let pending = match kind {
-            TurnKind::QueuedSession => self.pending_direct.acquire().await.ok(),
+            TurnKind::QueuedSession => self.pending_direct.acquire_permit(source).await,
             TurnKind::Uplink | TurnKind::Relay | TurnKind::Session => None,
         };
         let (waiter, turn) = oneshot::channel();
@@ -136,5 +148,37 @@ impl HandshakeTurns {
             }
             tokio::time::sleep(AdmissionPacer::INTERVAL).await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_queued_node_waits_behind_no_stalled_handshake_of_another_source() {
+        let turns = Arc::new(HandshakeTurns::default());
+        turns.direct.lock().allowance = usize::MAX;
+        for _ in 0..4 * MAX_PENDING_DIRECT_COUNT {
+            let turns = turns.clone();
+            tokio::spawn(async move {
+                let source = IpAddr::from([192, 0, 2, 1]);
+                let _permit = turns.wait_for_direct_turn(TurnKind::QueuedSession, source).await;
+                std::future::pending::<()>().await
+            });
+        }
+        // The paused clock advances only once every task waits.
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        // An address can share its group with the first.
+        let mut turn_count = 0;
+        for host in 2..12 {
+            let turn =
+                turns.wait_for_direct_turn(TurnKind::QueuedSession, [192, 0, 2, host].into());
+            turn_count +=
+                u32::from(tokio::time::timeout(Duration::from_secs(1), turn).await.is_ok());
+        }
+        assert!(turn_count > 0, "no other source gets a turn");
     }
 }

@@ -14,7 +14,7 @@ mod uplink;
 mod uplink_threads;
 
 use std::collections::HashMap;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -30,10 +30,10 @@ use parking_lot::{Mutex, RwLock};
 use tokio::io::Interest;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
-use crate::handshake_limit::HandshakeLimit;
+use crate::handshake_limit::{HandshakeLimit, HandshakePermit};
 use crate::live_count::LiveCount;
 use crate::raft::Replica;
 use crate::relay::{RelayHandle, serve_uplink};
@@ -227,14 +227,15 @@ fn get_recovery(server: &Server) -> Option<Recovery> {
 
 /// Keeps the connection of a node that can wait, until this replica commits and has a turn for it. That
 /// costs no packet, whereas a refused node would have to guess when to dial again (R31).
-async fn wait_in_session_queue<'a>(
-    server: &'a Server,
+async fn wait_in_session_queue(
+    server: &Server,
     socket: &TcpStream,
-) -> Option<Option<SemaphorePermit<'a>>> {
-    let _permit = server.connections.acquire_queue_permit()?;
+    source: IpAddr,
+) -> Option<Option<HandshakePermit>> {
+    let _permit = server.connections.acquire_queue_permit(source)?;
     let turn = async {
         server.committer.watch_health().wait_for(|&it| it != Health::Stalled).await.ok()?;
-        Some(server.handshake_turns.wait_for_direct_turn(TurnKind::QueuedSession).await)
+        Some(server.handshake_turns.wait_for_direct_turn(TurnKind::QueuedSession, source).await)
     };
     tokio::select! {
         biased;
@@ -258,12 +259,12 @@ async fn serve_client(
     let turns = &server.handshake_turns;
     let wait_for_turn = async |kind, limit| match is_refused() {
         true => None,
-        false => timeout(limit, turns.wait_for_direct_turn(kind)).await.ok(),
+        false => timeout(limit, turns.wait_for_direct_turn(kind, address.ip())).await.ok(),
     };
     let turn = async {
         match kind {
             ClientKind::Node => wait_for_turn(TurnKind::Session, MAX_CLIENT_HELLO_AGE).await,
-            ClientKind::QueuedNode => wait_in_session_queue(&server, &socket).await,
+            ClientKind::QueuedNode => wait_in_session_queue(&server, &socket, address.ip()).await,
             ClientKind::Relay => wait_for_turn(TurnKind::Relay, AUXILIARY_TURN_TIMEOUT).await,
             ClientKind::Proxy | ClientKind::RelayUplink => {
                 wait_for_turn(TurnKind::Uplink, AUXILIARY_TURN_TIMEOUT).await
