@@ -215,9 +215,10 @@ fn count_unknown_pairs(
     if all.total_count == max_count as u64 {
         return all;
     }
+    let outdated = mesh.list_outdated_staged_nodes();
     let accesses = Vec::from_iter(groups.values().map(|(ids, _)| {
         let ends = ids.map(|node_id| get_known_node(mesh, node_id));
-        (ends, mesh.list_accepted_services(ends[0], ends[1]))
+        (ends, mesh.list_usable_services(ends, &outdated))
     }));
     let denied = groups.values().zip(transition.find_denials(&accesses));
     let counts = denied.filter_map(|((_, counts), denial)| denial.map(|_| *counts));
@@ -254,6 +255,7 @@ fn build_impact(
     let flows = survey.list_flows(mesh);
     let unknown_peer_count =
         flows.iter().filter(|it| may_deny_unknown_peer(steps, it.0, it.1)).count();
+    let outdated = mesh.list_outdated_staged_nodes();
     let flows = flows.into_iter().filter_map(|(ends, key, usage)| {
         // The next job or container needs the flows of an ephemeral node that has ended.
         let is_counted =
@@ -263,7 +265,7 @@ fn build_impact(
         // A source also records what its destination refuses, for its version of a staged change or its release.
         let is_refused = (mesh.has_stages() || ends.into_iter().any(lacks_countdown))
             && !mesh
-                .list_accepted_services(ends[0], ends[1])
+                .list_usable_services(ends, &outdated)
                 .iter()
                 .any(|it| it.contains(key.protocol, key.port));
         (!is_refused).then(|| ((ends, vec![service]), (ends, key, usage)))

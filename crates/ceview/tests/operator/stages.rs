@@ -101,6 +101,33 @@ fn a_staged_change_counts_connections_and_ends_only_those_of_advanced_destinatio
 }
 
 #[test]
+fn the_last_step_counts_the_connections_to_a_destination_that_has_missed_its_own() {
+    for (old, new, step, last_step) in
+        [(SSH, WEB, "advance", "advance --all"), (WEB, SSH, "revert", "abort")]
+    {
+        let cluster = Cluster::start(1);
+        cluster.apply_grants(&[old], "");
+        let (echo, forward) = (start_echo_server(), allocate_address());
+        cluster.start_agent("north", "--tag server", &format!("--expose tcp:22={echo}"));
+        cluster.start_agent("south", "--tag server", "");
+        let options = format!("--forward tcp:{forward}=north:22");
+        cluster.start_agent("scanner", "--tag scanner", &options);
+        let id = cluster.apply_grants(&[new], "--staged")["id"].take();
+        if new == SSH {
+            cluster.run_expecting_success(&format!("change advance {id} --node north"));
+        }
+        let _stream = connect_echo(forward);
+        cluster.signal_agent("north", Signal::STOP);
+        cluster.run_expecting_success(&format!("change {step} {id} --node north --wait saved"));
+        wait_until("the last step would end the connection", || {
+            let outcome = cluster.get_json(&format!("change {last_step} {id} --dry-run"));
+            outcome["impact"]["open_count"] == 1
+        });
+        cluster.signal_agent("north", Signal::CONT);
+    }
+}
+
+#[test]
 fn an_unconfirmed_change_is_undone_after_a_failover() {
     let cluster = Cluster::start(3);
     cluster.start_agent("server", "--tag server", "");

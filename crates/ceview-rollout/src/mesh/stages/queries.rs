@@ -3,9 +3,11 @@
 use std::sync::Arc;
 
 use ceview_model::{ChangeId, NodeId, RuleDelta, RuleSet, Service, subtract_services};
-use roaring::RoaringBitmap;
+use roaring::{MultiOps, RoaringBitmap};
 
-use crate::mesh::agent_support::{is_rule_supported, list_granted_services};
+use crate::mesh::agent_support::{
+    is_rule_supported, list_granted_services, list_supported_services,
+};
 use crate::node_map::{collect_sorted, iter_ids};
 use crate::stages::{Stage, select_destinations};
 use crate::{
@@ -183,6 +185,32 @@ impl Mesh {
         services
     }
 
+    /// Like [`Self::list_accepted_services`], with both versions of the stages if `destination` is in
+    /// `outdated`, the result of [`Self::list_outdated_staged_nodes`].
+    pub fn list_usable_services(
+        &self,
+        [source, destination]: [&Node; 2],
+        outdated: &RoaringBitmap,
+    ) -> Vec<Service> {
+        let mut services = self.list_accepted_services(source, destination);
+        if outdated.contains(destination.id().0) {
+            let ends = [source, destination];
+            let subjects = ends.map(|node| node.record.as_subject());
+            services.extend(list_supported_services(self.get_rules_in_force(), ends, subjects));
+        }
+        services
+    }
+
+    /// Lists the nodes that have not acknowledged a step of some stage, and so can be on either version.
+    pub fn list_outdated_staged_nodes(&self) -> RoaringBitmap {
+        self.stages.iter().map(|(_, stage)| self.list_outdated_nodes(stage)).union()
+    }
+
+    fn list_outdated_nodes(&self, stage: &Stage) -> RoaringBitmap {
+        let members = &self.common.members;
+        stage.list_pending_nodes(&self.common) | members.select_resyncing(members.active())
+    }
+
     /// Like [`Self::list_accepted_services`], without the access grants.
     pub(super) fn list_policy_services(&self, source: &Node, destination: &Node) -> Vec<Service> {
         let [from, to] = [source, destination].map(|node| node.record.as_subject());
@@ -210,7 +238,15 @@ impl Mesh {
         let (part, stage) = self.find_stage(*id).ok()?;
         let is_advanced = matches!(action, Action::Advance { .. });
         let (nodes, _) = self.select_staged_destinations(stage, selection).ok()?;
-        let moved = Arc::new(stage.select_side(&nodes, !is_advanced));
+        let mut moved = stage.select_side(&nodes, !is_advanced);
+        // The last step takes the rules from the sources too, and so ends the flows to each destination
+        // that has missed its own step.
+        let is_last = matches!(action, Action::Abort(_))
+            || is_advanced && *selection == NodeSelection::All && stage.revert_at.is_none();
+        if is_last {
+            moved |= self.list_outdated_nodes(stage) & nodes;
+        }
+        let moved = Arc::new(moved);
         let added = RuleDelta { added: stage.rules.added.clone(), removed: Vec::new() };
         let deltas = match is_advanced {
             true => vec![stage.rules.clone()],
