@@ -183,6 +183,7 @@ fn list_released_changes(before: &Mesh, after: &Mesh) -> Vec<u64> {
     let released = before.iter_open_changes().filter(|change| {
         after.get_change(change.id).is_ok_and(|it| {
             it.state == ChangeState::Complete
+                || it.state == ChangeState::Aborted && change.is_aborting
                 || it.generation.is_some() && change.generation.is_none()
         })
     });
@@ -229,6 +230,9 @@ fn apply_to_copy(mesh: &Mesh, request: Request) -> Result<(Mesh, Option<ChangeId
         Reply::Operated(outcome) => outcome?,
         Reply::Applied | Reply::Enrolled(_) => None,
     };
+    if copy.advance_recovery_early() {
+        apply_command(&mut copy, Command::Tick);
+    }
     // One entry starts only a part of a long queue.
     let mut previous_count = 0;
     while let count @ 1.. = count_queued_changes(&copy)

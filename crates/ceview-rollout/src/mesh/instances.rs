@@ -134,6 +134,18 @@ impl Mesh {
         );
     }
 
+    /// Ends the waits of a restore that the next check of the timers would end, and returns whether there were
+    /// any. Call it only on the copy of a dry run, whose clock does not advance.
+    pub fn advance_recovery_early(&mut self) -> bool {
+        let count_nodes = |mesh: &Self| {
+            let recovery = mesh.common.members.recovery();
+            recovery.awaited().len() + recovery.unconfirmed().len()
+        };
+        let (previous_count, now) = (count_nodes(self), self.now());
+        self.common.members.advance_recovery(now);
+        count_nodes(self) < previous_count
+    }
+
     /// Returns whether no machine, known or not, can run a history that a restore lost (R21).
     pub(super) fn has_lost_history_ended(&self) -> bool {
         let recovery = self.common.members.recovery();

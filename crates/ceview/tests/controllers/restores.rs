@@ -400,6 +400,23 @@ fn the_remedies_after_a_restore_release_a_queue_that_reserved_names_hold() {
 }
 
 #[test]
+fn the_confirmation_of_reserved_names_lists_the_changes_that_it_ends() {
+    let mut cluster = Cluster::start(1);
+    cluster.run("node add reserved");
+    std::fs::write(cluster.get_path("policy.hujson"), build_policy(1)).unwrap();
+    let aborted =
+        wait_for_json(&cluster, "policy apply policy.hujson --staged", |_| true)["id"].take();
+    cluster.run("controller backup backup");
+    run_unconfirmed_restore(&mut cluster, "restore backup --accept-loss");
+    cluster.run(&format!("change abort {aborted} --wait saved"));
+    let apply = "policy apply policy.hujson --force --overlap";
+    let applied = wait_for_json(&cluster, apply, |_| true)["id"].take();
+    cluster.run("node confirm-down nodes~lost");
+    let text = cluster.run("node confirm-down --state reserved");
+    assert!(text.contains(&format!("2 changes: {aborted}, {applied}")), "{text}");
+}
+
+#[test]
 fn a_removal_that_a_backup_holds_names_the_restore_and_offers_no_rollback() {
     let mut cluster = Cluster::start(1);
     let render_policy = |port| {
