@@ -120,6 +120,22 @@ fn prerm_removes_only_the_interfaces_of_the_service() {
 
 #[test]
 #[ignore = "needs root"]
+fn prerm_under_apt_removes_no_interface_itself() {
+    let script = r#"
+        mount -t sysfs none /sys; mount -t tmpfs none /run; mkdir -p /run/systemd/system /run/bin
+        printf '#!/bin/sh\nfor name; do :; done; echo "deferred $name"\n' > /run/bin/systemd-run
+        chmod +x /run/bin/*; PATH=/run/bin:$PATH; DPKG_FRONTEND_LOCKED=true
+        systemctl() { :; }; id() { echo 990; }; ceview() { echo "$@"; }
+        ip tuntap add ceview0 mode tun
+        . "$0"
+    "#;
+    let prerm = concat!(env!("CARGO_MANIFEST_DIR"), "/../../packaging/debian/prerm");
+    let arguments = ["--mount", "--net", "sh", "-ec", script, prerm, "remove"];
+    assert_eq!(run_program(Command::new("unshare").args(arguments)), "deferred ceview0\n");
+}
+
+#[test]
+#[ignore = "needs root"]
 fn a_change_of_package_leaves_the_agent_as_it_was() {
     // The files in /run/unit stand for the state of the agent's unit.
     let script = r#"
