@@ -27,7 +27,7 @@ use crate::clock::{get_flow_clock, read_clocks, read_now};
 use crate::control::Dialer;
 use crate::flow_file::FlowFile;
 use crate::host_state::HostState;
-use crate::instance::{compute_instance_id, compute_lock_id};
+use crate::instance::{compute_instance_id, compute_lock_id, is_limited_to_boot};
 use crate::platform::DatagramSocket;
 use crate::reload::{InheritedNode, gate};
 use crate::scheduler::Scheduler;
@@ -137,6 +137,7 @@ impl Host {
             is_parallel: worker_count > 1 || job_runtime.is_some(),
             lock_id,
             instance,
+            lacks_hardware_id: is_limited_to_boot(instance, "/".as_ref(), data_directory),
             data_directory: data_directory.into(),
             stored_names: Mutex::new(stored_names.into_iter().collect()),
             inherited_nodes: Mutex::new(nodes),

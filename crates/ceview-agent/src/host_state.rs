@@ -31,6 +31,8 @@ pub(crate) struct HostState {
     pub dialer: Arc<Dialer>,
     pub data_directory: PathBuf,
     pub instance: InstanceId,
+    /// `instance` ends with this boot.
+    pub lacks_hardware_id: bool,
     pub lock_id: LockId,
     /// The names that may have state in `store`. Other nodes start without waiting for it.
     pub stored_names: Mutex<HashSet<SmolStr>>,

@@ -20,6 +20,8 @@ use crate::apps::tun::links::list_links;
 /// program has since set a MAC address, or another device precedes it. It proves nothing by itself.
 const ID_FILE_NAME: &str = "instance-id";
 
+const BOOT_ID_PATH: &str = "proc/sys/kernel/random/boot_id";
+
 /// The value of `addr_assign_type` for an address that the hardware itself stores.
 const PERMANENT_ADDRESS: &str = "0";
 
@@ -52,7 +54,7 @@ fn compute_instance_id_under(
     let first_address = devices.into_iter().find(|it| it.is_permanent).map(|it| it.address);
     let Some(id) = first_address.iter().chain(&boards).map(compute_id).next() else {
         // A machine without any hardware identifier is a new one after each boot.
-        let boot_id = read_value(&root.join("proc/sys/kernel/random/boot_id"));
+        let boot_id = read_value(&root.join(BOOT_ID_PATH));
         return Ok(InstanceId(compute_id(
             &boot_id.unwrap_or_else(|| rand::random::<u128>().to_string()),
         )));
@@ -61,6 +63,13 @@ fn compute_instance_id_under(
         tracing::debug!(%error, ?path, "cannot record the instance ID");
     }
     Ok(InstanceId(id))
+}
+
+/// Returns whether `instance` ends with this boot, because the machine under `root` has no hardware identifier.
+pub fn is_limited_to_boot(instance: InstanceId, root: &Path, data_directory: &Path) -> bool {
+    let inputs = data_directory.metadata().ok().zip(read_value(&root.join(BOOT_ID_PATH)));
+    inputs
+        .is_some_and(|(metadata, boot_id)| hash_inode(&metadata, boot_id.as_bytes()) == instance.0)
 }
 
 pub fn compute_lock_id(lock_file: &File, boot_id: u128) -> io::Result<LockId> {
@@ -186,6 +195,18 @@ mod tests {
         assert_eq!(compute_id(&lock, 1), compute_id(&lock, 1));
         assert_ne!(compute_id(&lock, 1), compute_id(&lock, 2));
         assert_ne!(compute_id(&lock, 1), compute_id(&copy, 1));
+    }
+
+    #[test]
+    fn only_an_id_without_a_hardware_identifier_is_limited_to_the_boot() {
+        let root = tempfile::tempdir().unwrap();
+        let root = root.path();
+        let is_limited =
+            || is_limited_to_boot(compute_instance_id_under(root, None, root).unwrap(), root, root);
+        write_value(root, BOOT_ID_PATH, "1");
+        assert!(is_limited());
+        write_value(root, "sys/class/dmi/id/product_uuid", "first");
+        assert!(!is_limited());
     }
 
     #[test]

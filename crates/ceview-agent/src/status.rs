@@ -30,6 +30,9 @@ pub struct StatusReport {
     /// The lease is on disk, so a restart needs no controller (R19).
     #[serde(default)]
     pub can_start_offline: bool,
+    /// The next boot counts as a copy of this machine, and cannot start offline (R28).
+    #[serde(default)]
+    pub lacks_hardware_id: bool,
     pub controller: Option<SocketAddr>,
     /// The proxy through which the node reaches `controller`.
     pub proxy: Option<SocketAddr>,
@@ -84,6 +87,7 @@ impl StatusReport {
             stop_reason: Some(if is_rejected { StopReason::NoLease } else { StopReason::ShutDown }),
             lease_remaining_ms: None,
             can_start_offline: false,
+            lacks_hardware_id: false,
             controller: None,
             proxy: None,
             proxy_name: None,

@@ -38,6 +38,7 @@ impl NodeTask {
             tags: local.map(|local| local.identity.tags.clone()).unwrap_or_default(),
             site: local.and_then(|local| local.identity.site.clone()),
             can_start_offline: client.can_start_offline(now.boot_ms),
+            lacks_hardware_id: self.host.lacks_hardware_id,
             addresses: local.iter().flat_map(|local| local.addresses.iter()).collect(),
             public_keys: local.map(list_public_keys).unwrap_or_default(),
             generation: view.map(|view| view.head.generation).unwrap_or_default(),

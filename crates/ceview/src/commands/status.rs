@@ -56,7 +56,13 @@ fn format_summary(reports: &[StatusReport]) -> String {
 
 fn format_report(report: &StatusReport) -> String {
     let generation = format!("{} ({} on disk)", report.generation, report.persisted_generation);
-    let suffix = if report.can_start_offline { "; can start offline" } else { "" };
+    let suffix = match (report.can_start_offline, report.lacks_hardware_id) {
+        (false, _) => "",
+        (true, false) => "; can start offline",
+        (true, true) => {
+            "; no offline start after a reboot: this machine has no hardware identifier"
+        }
+    };
     let lease = report.lease_remaining_ms.map(|ms| format!("expires in {}{suffix}", format_ms(ms)));
     let drops = report.drops.iter().map(|(reason, count)| format!("{reason}={count}"));
     let traffic = format!(
