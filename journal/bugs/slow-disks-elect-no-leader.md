@@ -17,4 +17,5 @@ the log also show: at 0.5 s each, the first save after a restart took 16 s inste
 
 **Limits and rejected ideas.** The first test paused the log's thread with ptrace, and the second restarted with syncs of 1
 s. Both passed without the fix. A third used `transfer-leader`, which needed 43 to 103 s for the whole test at 2.1 s for each
-sync; that was not traced.
+sync. That led to [a bug of the transfer](transfer-fails-on-slow-disks.md). Since its fix, the delay does not occur: 24 of 24 transfers among three voters with syncs
+of 2.1 s took 17 to 28 s, or 8 to 13 syncs, on a loaded machine.

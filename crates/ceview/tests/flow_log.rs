@@ -143,6 +143,28 @@ fn records_name_both_nodes_the_rule_and_the_generation() {
     assert_eq!(report["flow_log"]["lost_record_count"], 0);
 }
 
+/// A known issue: only a controller refuses a lookup.
+#[test]
+#[should_panic(expected = "the attempt has no record")]
+fn an_attempt_to_reach_a_hidden_node_without_a_controller_has_a_record() {
+    let (collector, url) = Collector::start();
+    collector.is_available.store(true, Ordering::SeqCst);
+    let fixture = Fixture::start(&format!("--flow-log {url} --flow-log-interval 1"), "");
+    let _hidden = fixture.cluster.start_agent("hidden", &[]);
+    fixture.exchange_echo();
+    send_signal(fixture.cluster.get_controller_pid(0), Signal::KILL);
+    // The record of the second attempt follows any of the first.
+    for (host, port) in [("hidden", 7), ("server", 22)] {
+        assert!(connect_through_socks(fixture.proxy, host, port).is_err());
+    }
+    let records = wait_until(
+        || collector.list_records(),
+        |it| sum_field(it, Some("tcp:22"), "flow_count") > 0,
+    );
+    let is_recorded = records.iter().any(|it| it["destination"]["name"] == "hidden");
+    assert!(is_recorded, "the attempt has no record");
+}
+
 #[test]
 fn records_outlast_an_outage_a_reload_and_a_restart() {
     let (collector, url) = Collector::start();

@@ -292,6 +292,16 @@ mod tests {
         }
     }
 
+    /// A known issue: until its token arrives, only the address identifies a connection.
+    #[test]
+    #[should_panic(expected = "the flood has evicted the operator")]
+    fn a_flood_from_the_operators_address_evicts_no_connection_of_the_operator() {
+        let table = ConnectionTable::new(MAX_COUNT, MAX_BYTES);
+        let operator = connect(&table, "192.0.2.1", None);
+        let _flood = [(); MAX_COUNT].map(|()| connect(&table, "192.0.2.1", None));
+        assert!(!operator.eviction.is_cancelled(), "the flood has evicted the operator");
+    }
+
     #[test]
     fn anonymous_clients_on_many_addresses_leave_half_of_the_table_to_tokens() {
         let table = ConnectionTable::new(MAX_COUNT, MAX_BYTES);

@@ -1014,3 +1014,30 @@ fn a_revoked_node_forgets_that_it_is_ephemeral() {
     harness.persist();
     assert!(!harness.disk.header.is_ephemeral);
 }
+
+/// A known issue: an old disk or an exact copy has nothing that shows a later generation.
+#[test]
+#[should_panic(expected = "the node forwards under earlier rules")]
+fn offline_start_from_an_old_disk_uses_no_earlier_rules() {
+    let mut harness = Harness::start(true);
+    let old_disk = harness.disk.clone();
+    harness.send_rule_change();
+    harness.persist();
+    assert_eq!(harness.take_messages(), [build_ack(2)]);
+    harness.disk = old_disk;
+    harness.restart();
+    assert!(harness.check_forwarding().is_err(), "the node forwards under earlier rules");
+}
+
+/// A known issue: only the wall clock measures the time for which a machine was off.
+#[test]
+#[should_panic(expected = "the node forwards after its lease")]
+fn offline_start_with_a_stopped_wall_clock_outlasts_no_lease() {
+    let mut harness = Harness::start(true);
+    // Each boot lasts half of the lease, and the wall clock starts at the same time in each.
+    for boot_id in 2..=4 {
+        harness.clock = ClockReading { boot_id, boot_ms: LEASE_MS / 2, unix_ms: 1_000_000 };
+        harness.restart();
+    }
+    assert!(harness.check_forwarding().is_err(), "the node forwards after its lease");
+}

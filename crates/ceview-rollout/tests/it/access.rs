@@ -264,3 +264,34 @@ fn a_retag_and_a_large_removal_warn_of_a_grant_that_keeps_their_flow_open() {
         assert_eq!(has_warning(PolicyRequest { retags, ..Default::default() }), expected, "{name}");
     }
 }
+
+/// Restores a backup from the first second of a grant, on a machine whose wall clock is 2 min later. The
+/// nodes keep their views, and do not reach the new cluster.
+fn restore_after_grant_expiry() -> (Fleet, ChangeId) {
+    let mut fleet = Fleet::new(&["server-1", "vendor-1"]);
+    let id = grant_access(&mut fleet, ["tag:vendor", "server-1", "22"]);
+    ["server-1", "vendor-1"].iter().for_each(|name| fleet.freeze(name));
+    fleet.now_ms += 120_000;
+    fleet.operate(Action::StartRecoveryEpoch).unwrap();
+    fleet.run_for(SECOND);
+    assert!(fleet.mesh.find_grant(id).unwrap().end.is_some());
+    (fleet, id)
+}
+
+/// No time has passed for the nodes, which count by their own clocks.
+#[test]
+fn a_grant_stays_ending_after_a_restore_whose_wall_clock_is_ahead() {
+    let (mut fleet, id) = restore_after_grant_expiry();
+    assert!(fleet.mesh.is_grant_usable(id), "the nodes use a grant that is listed as expired");
+    fleet.run_for(MINUTE + 10 * SECOND);
+    assert!(!fleet.mesh.is_grant_usable(id));
+}
+
+/// A known issue: see `journal/bugs/expired-grant-is-ending-after-restore.md`. The 2 min have passed for the
+/// nodes too, and the controllers have the inputs of the test above.
+#[test]
+#[should_panic(expected = "the grant is listed as ending")]
+fn a_grant_that_expired_after_the_backup_is_not_ending() {
+    let (fleet, id) = restore_after_grant_expiry();
+    assert!(!fleet.mesh.is_grant_usable(id), "the grant is listed as ending");
+}

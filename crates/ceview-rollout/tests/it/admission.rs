@@ -494,3 +494,30 @@ fn a_node_from_a_lost_history_gets_the_controllers_although_its_version_is_highe
     let Admission::Accept(_, output) = admission else { panic!("not accepted") };
     assert!(output.messages.iter().any(|it| matches!(it, ControllerMessage::Cluster(_))));
 }
+
+/// A known issue: such an agent needs each edit of the rules.
+#[test]
+#[should_panic(expected = "the replay exceeds the resulting rules")]
+fn an_agent_of_release_0_5_0_gets_a_short_replay() {
+    let [earlier, current] = [Capabilities::REQUIRED, Capabilities::SUPPORTED]
+        .map(|it| Chunk::ENCODING.encode(&replay_long_backlogs(it)[0]).len());
+    assert!(earlier < 2 * current, "the replay exceeds the resulting rules: {earlier} bytes");
+}
+
+/// A known issue: the state keeps the hash of each generation at which an active node can be.
+#[test]
+#[should_panic(expected = "the state grows with each generation")]
+fn a_node_that_never_acknowledges_adds_nothing_to_the_state() {
+    let [silent, acknowledging] = [true, false].map(|is_silent| {
+        let mut fleet = Fleet::new(&["server-1", "scanner-1", "idle-1"]);
+        if is_silent {
+            fleet.freeze("idle-1");
+        }
+        for port in 1..=400 {
+            fleet.apply_grants(&[("tag:scanner", "tag:server", &format!("udp:{port}"))]);
+        }
+        fleet.run_for(std::time::Duration::from_secs(3));
+        fleet.mesh.encode().len()
+    });
+    assert!(silent < acknowledging + 400 * 8, "the state grows with each generation");
+}

@@ -478,3 +478,20 @@ fn a_removal_from_version_5_is_undone_only_by_rules_that_allow_all_of_it() {
         assert_eq!(fleet.get_state(id), expected_state, "removed={removed:?}");
     }
 }
+
+/// A known issue: see `journal/bugs/rollback-across-finalizing.md`.
+#[test]
+#[should_panic(expected = "the whole rollback is queued")]
+fn a_rollback_of_17_ports_from_version_5_starts_at_once() {
+    let mut fleet = Fleet::new_site();
+    let ports = Vec::from_iter((0..=17).map(|index| 1000 + 2 * index));
+    allow_ports(&mut fleet, &ports);
+    fleet.run_for(2 * SECOND);
+    fleet.mesh = fleet.mesh.to_previous_version(FormatVersion::V5);
+    ["server-1", "scanner-1"].iter().for_each(|name| fleet.take_offline(name));
+    allow_ports(&mut fleet, &ports[..1]);
+    fleet.operate(Action::UPGRADE_TO_LATEST).unwrap();
+    let id = allow_ports(&mut fleet, &ports);
+    fleet.run_for(SECOND);
+    assert_ne!(fleet.get_state(id), ChangeState::Queued, "the whole rollback is queued");
+}

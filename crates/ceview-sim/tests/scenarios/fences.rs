@@ -174,3 +174,35 @@ fn offline_start_keeps_its_peers_whenever_the_previous_boot_lost_power() -> Resu
     }
     Ok(())
 }
+
+/// A known issue: a stalled process equals a dead one.
+#[test]
+#[should_panic(expected = "the copy has taken the node")]
+fn an_exact_copy_is_refused_while_its_original_stalls() {
+    let mut simulation = start_mesh_with_passive_server(|_| {}).unwrap();
+    let stall = Settings::default().step_timeout + 4 * SECOND;
+    simulation.machines[SERVER].paused_until_ms = simulation.now_ms() + stall.as_millis() as u64;
+    simulation.clone_machine_exactly(SERVER, CLONE_DURATION_MS);
+    simulation.run_for(stall + 10 * SECOND).unwrap();
+    let rejection = &simulation.machines[SERVER].rejection;
+    assert_ne!(*rejection, Some(Rejection::Duplicate), "the copy has taken the node");
+}
+
+/// A known issue: no message tells the machine of the confirmation.
+#[test]
+#[should_panic(expected = "R17: n1 forwards without a lease on the controllers")]
+fn offline_start_after_confirm_down_forwards_nothing() {
+    let offline_start_tags = ["tag:t0".into(), "tag:t1".into()].into();
+    let settings = Settings { offline_start_tags, ..Settings::default() };
+    let mut simulation = Simulation::new(1, 2, &settings).unwrap();
+    simulation.flows = vec![Flow::new(SCANNER, SERVER, 1)];
+    change_rules(&mut simulation, [Grant::allow_all(1)]).unwrap();
+    simulation.converge(MINUTE).unwrap();
+    [SCANNER, SERVER].iter().for_each(|&slot| simulation.machines[slot].block_control(u64::MAX));
+    simulation.crash_machine(SERVER, 30_000);
+    simulation.run_for(20 * SECOND).unwrap();
+    simulation.operate(Operation::Other(Action::ConfirmDown("n1".into())), None).unwrap();
+    let id = change_rules(&mut simulation, []).unwrap();
+    wait_for_state(&mut simulation, id, ChangeState::Enforced, 5 * SECOND).unwrap();
+    simulation.run_for(MINUTE).unwrap();
+}

@@ -144,6 +144,19 @@ fn a_reboot_in_the_formation_period_needs_one_confirmation() {
     cluster.assert_policy(&[0], 1);
 }
 
+/// A known issue: see `journal/formation-period.md`.
+#[test]
+#[should_panic(expected = "the controller waits for the operator")]
+fn a_reboot_in_the_formation_period_needs_no_confirmation() {
+    let mut cluster = Cluster::start(1);
+    cluster.kill(&[0]);
+    simulate_reboot(&cluster, 0);
+    cluster.spawn(0);
+    let client = cluster.connect(&[0]).with_timeout(std::time::Duration::from_secs(10));
+    let outcome = cluster.try_save_policy(&client, build_policy(1));
+    assert!(outcome.is_ok(), "the controller waits for the operator");
+}
+
 #[test]
 fn three_voters_need_no_confirmation_after_a_reboot_of_all() {
     let mut cluster = Cluster::start(3);

@@ -108,3 +108,16 @@ fn the_upgrade_warns_of_a_restore_until_it_is_confirmed() {
     confirm_down(&mut fleet, "nodes~lost");
     assert!(fleet.mesh.list_upgrade_warnings().is_empty());
 }
+
+/// A known issue: see `journal/unknown-lost-history.md`.
+#[test]
+#[should_panic(expected = "the change is still queued")]
+fn a_rule_change_after_a_restore_starts_without_a_confirmation() {
+    let mut fleet = build_site();
+    fleet.views.clear();
+    fleet.operate(Action::StartRecoveryEpoch).unwrap();
+    ["scanner", "server"].iter().for_each(|name| fleet.load_snapshot(name));
+    let id = fleet.apply_grants(&KEEP_HTTPS);
+    (0..3).for_each(|_| outlast_leases(&mut fleet));
+    assert_ne!(fleet.get_state(id), ChangeState::Queued, "the change is still queued");
+}

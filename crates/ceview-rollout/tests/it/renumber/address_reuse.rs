@@ -345,3 +345,21 @@ fn a_restored_cluster_avoids_the_addresses_of_a_lost_history_that_filled_most_of
         assert!(!lost.contains(&allocate_address(&mut fleet, "new")), "delay_s={delay_s}");
     }
 }
+
+/// A known issue: see `journal/bugs/restore-reuses-a-lost-address.md`.
+#[test]
+#[should_panic(expected = "a new node has the address of a lost one")]
+fn a_new_node_avoids_the_addresses_that_a_lost_history_imported_into_a_large_range() {
+    let mut fleet = Fleet::with_range("10.10.0.0/21", &[]);
+    let backup = fleet.mesh.clone();
+    let lost = Vec::from_iter((1..=256).map(|it| Ipv4Addr::from_bits(0x0a0a_07ff - it)));
+    let rows = lost
+        .iter()
+        .map(|it| build_reservation(&format!("lost-{}", it.to_bits()), Some(&it.to_string())));
+    fleet.operate(Action::ImportInventory(rows.collect())).unwrap();
+    fleet.mesh = backup;
+    fleet.operate(Action::StartRecoveryEpoch).unwrap();
+    fleet.enroll("printer").unwrap();
+    let address = fleet.get_record("printer").addresses.active();
+    assert!(!lost.contains(&address), "a new node has the address of a lost one");
+}
