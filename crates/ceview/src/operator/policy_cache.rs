@@ -107,14 +107,19 @@ impl PolicyCache {
         Some((self.find_base_id(file)?, record))
     }
 
-    /// Fails if `file` was read from another part than the command's. Its contents cannot show that once
-    /// it has no rule left.
-    pub fn check_read_part(&self, file: &Path) -> Result<(), Failure> {
-        let key = to_cache_key(file).filter(|key| self.content.read_paths.contains(key));
-        let part = key.and_then(|key| self.content.base_parts.get(&key));
+    /// Fails if the base of `file` belongs to another part than the command's. Its contents do not always
+    /// show that, and controllers of earlier releases do not check them.
+    pub fn check_base_part(&self, file: &Path) -> Result<(), Failure> {
+        let Some(key) = to_cache_key(file) else { return Ok(()) };
+        let part = self.content.base_parts.get(&key);
         let Some(part) = part.filter(|it| **it != self.part) else { return Ok(()) };
+        let origin = if self.content.read_paths.contains(&key) {
+            "was read from"
+        } else {
+            "has its base in"
+        };
         Err(Failure::failed(format!(
-            "{file:?} was read from part {part}, not from part {}",
+            "{file:?} {origin} part {part}, and the command is for part {}",
             self.part
         ))
         .with_help(format!("give --part {part}, or --part {} to apply it there", self.part)))

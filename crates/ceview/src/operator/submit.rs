@@ -183,7 +183,7 @@ pub fn submit_change(
             && options.part.is_none()
             && let Some((cache, file)) = &cache
         {
-            cache.check_read_part(file)?;
+            cache.check_base_part(file)?;
         }
         let base = cache.as_ref().and_then(|(cache, file)| cache.find_base(file));
         let (last_read, base_record) = base.filter(|_| !arguments.is_base_stated).unzip();

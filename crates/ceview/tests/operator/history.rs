@@ -337,3 +337,15 @@ fn undeclared_file_of_a_part_does_not_replace_main() {
     cluster.write_file("policy.hujson", render_policy(&[]));
     cluster.refuse("policy apply policy.hujson", 1, "was read from part fleet");
 }
+
+#[test]
+fn a_file_that_was_applied_to_a_part_does_not_replace_main() {
+    let cluster = Cluster::start(1);
+    let moved = ("tag:truck", "tag:telemetry", "tcp:1");
+    cluster.apply_grants(&[("tag:admin", "tag:db", "tcp:22"), moved], "");
+    cluster.run_expecting_success("policy part create fleet --dst tag:telemetry");
+    cluster.write_file("fleet.hujson", render_policy(&[moved]));
+    cluster.run_expecting_success("policy apply fleet.hujson --part fleet");
+    cluster.write_file("fleet.hujson", render_policy(&[moved, ("tag:dock", "tag:db", "tcp:2")]));
+    cluster.refuse("policy apply fleet.hujson", 1, "has its base in part fleet");
+}
