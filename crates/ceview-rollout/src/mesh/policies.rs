@@ -201,9 +201,12 @@ impl Mesh {
         Ok(text)
     }
 
-    /// Refuses a merge that would drop an aborted edit which the file of `actor` still has.
+    /// Refuses a merge that would drop an aborted or undone edit which the file of `actor` still has.
     pub fn check_aborted_base(&self, base_id: ChangeId, actor: &str) -> Result<(), Refusal> {
-        self.policies.check_aborted_base(base_id, actor)
+        self.policies.check_aborted_base(base_id, actor)?;
+        let is_undone =
+            |id| self.get_change(id).is_ok_and(|change| change.skip.is_some_and(|it| it.is_undone));
+        self.policies.check_skipped_base(base_id, actor, is_undone)
     }
 
     /// Refuses a `text` that the previous release cannot parse, while a downgrade is possible. An entry

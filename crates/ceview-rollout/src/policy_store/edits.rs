@@ -73,19 +73,55 @@ impl PolicyStore {
         let previous_id = chain.get(own_index + 1).map(|it| it.id);
         let previous_id =
             previous_id.or_else(|| earlier.filter(|it| !it.is_aborted).map(|it| it.id).max());
+        Err(self.build_dropped_edit_refusal(&chain[..=own_index], previous_id, "aborted"))
+    }
+
+    /// Like [`Self::check_aborted_base`], for a skipped version `base_id`, and the edits that `is_undone` accepts.
+    pub fn check_skipped_base(
+        &self,
+        base_id: ChangeId,
+        actor: &str,
+        is_undone: impl Fn(ChangeId) -> bool,
+    ) -> Result<(), Refusal> {
+        let iter_base_versions = || {
+            let versions = self.iter_versions().map(|entry| entry.version);
+            let versions = versions.filter(|it| it.kind == ChangeKind::Policy && !it.is_aborted);
+            versions.skip_while(|it| it.id != base_id)
+        };
+        let chain = Vec::from_iter(iter_base_versions().take_while(|it| it.is_skipped));
+        let is_dropped =
+            |it: &&PolicyVersion| it.actor == actor && it.edits_text() && is_undone(it.id);
+        let Some(own_index) = chain.iter().rposition(is_dropped) else { return Ok(()) };
+        let previous_id = iter_base_versions().nth(own_index + 1).map(|it| it.id);
+        Err(self.build_dropped_edit_refusal(
+            &chain[..=own_index],
+            previous_id,
+            "skipped and undone",
+        ))
+    }
+
+    /// `chain` has the versions from the base back to the oldest whose edit a merge would drop, and
+    /// `previous_id` precedes that one.
+    fn build_dropped_edit_refusal(
+        &self,
+        chain: &[&PolicyVersion],
+        previous_id: Option<ChangeId>,
+        outcome: &str,
+    ) -> Refusal {
+        let PolicyVersion { id: own_id, actor, .. } = chain[chain.len() - 1];
         let command = format!("`ceview policy get{} > FILE`", self.part().format_option());
         // An earlier base would also submit each later edit of another operator again.
-        let help = match chain[..own_index].iter().all(|it| it.actor == actor) {
+        let help = match chain.iter().all(|it| it.actor == *actor) {
             true => format!(
                 "to submit it again, give --base {}; to drop it, edit the result of {command}",
                 previous_id.unwrap_or_default()
             ),
             false => format!("repeat the edits that you need on the result of {command}"),
         };
-        Err(Refusal::conflict(format!(
-            "the base of the file has the edit of change {own_id}, which was aborted, so a merge would drop that edit"
+        Refusal::conflict(format!(
+            "the base of the file has the edit of change {own_id}, which was {outcome}, so a merge would drop that edit"
         ))
-        .with_help(help))
+        .with_help(help)
     }
 
     /// Lists the renumbers and their aborts, newest first, for which the base of `edit` is the same whether

@@ -280,3 +280,29 @@ fn the_advised_base_of_a_merge_restores_no_aborted_edit_of_another_operator() {
         assert_eq!(index, expected_index, "actors={actors:?} help={help}");
     }
 }
+
+#[test]
+fn a_merge_drops_no_skipped_edit_that_was_undone() {
+    for is_undone in [false, true] {
+        let mut fleet = Fleet::new_site();
+        let original = fleet.mesh.get_saved_policy().1.text.to_string();
+        ["server-1", "scanner-1"].iter().for_each(|name| fleet.take_offline(name));
+        let previous_id = apply_text(&mut fleet, "ada", &render_grants("1"));
+        let skipped_id = apply_text(&mut fleet, "bo", &render_grants("1 2"));
+        let successor_id = match is_undone {
+            true => apply_text(&mut fleet, "ada", &original),
+            false => {
+                let id = apply_text(&mut fleet, "ada", &render_grants("1 2 3"));
+                fleet.operate(Action::StartChange(id)).unwrap();
+                id
+            }
+        };
+        fleet.run_for(std::time::Duration::from_secs(1));
+        let skip = fleet.mesh.get_change(skipped_id).unwrap().skip;
+        assert!(!is_undone || skip.is_some_and(|it| it.successor_id == successor_id));
+        let help = fleet.mesh.check_aborted_base(skipped_id, "bo").err().and_then(|it| it.help);
+        let advice = format!("--base {previous_id};");
+        assert_eq!(help.map(|it| it.contains(&advice)), is_undone.then_some(true));
+        fleet.mesh.check_aborted_base(skipped_id, "ada").unwrap();
+    }
+}
