@@ -264,8 +264,13 @@ pub fn holds_queue(flow: &OpenFlow) -> bool {
 
 /// Returns what change `id` would still wait for after every live node has done its part.
 fn predict_stragglers(mesh: &Mesh, id: ChangeId, kind: ChangeKind) -> Progress {
-    let is_absent =
-        |node_id| get_node_state(mesh, get_known_node(mesh, node_id)) != NodeState::Live;
+    let is_removal =
+        matches!(kind, ChangeKind::Policy | ChangeKind::Access | ChangeKind::Revocation);
+    let is_absent = |node_id| {
+        let node = get_known_node(mesh, node_id);
+        get_node_state(mesh, node) != NodeState::Live
+            || is_removal && node.has_replaced_instance(mesh.now())
+    };
     let since = mesh.now();
     let build_response =
         |node_id, kind| PendingResponse { node_id, kind, since, late_since: Some(since) };
@@ -286,7 +291,10 @@ fn predict_stragglers(mesh: &Mesh, id: ChangeId, kind: ChangeKind) -> Progress {
     progress.pending_responses.retain(|response| is_absent(response.node_id));
     progress.open_flows.retain(|flow| is_absent(flow.destination));
     if kind == ChangeKind::Access {
-        progress.open_flows.retain(|flow| is_absent(flow.source));
+        let exposed = mesh.list_exposed_pairs(id);
+        progress
+            .open_flows
+            .retain(|it| is_absent(it.source) || exposed.contains(&[it.source, it.destination]));
         let ends = BTreeSet::from_iter(
             progress.open_flows.iter().flat_map(|it| [it.source, it.destination]),
         );

@@ -194,6 +194,11 @@ impl Node {
         self.instances.get_earlier_lease_end(Generation(u64::MAX), now)
     }
 
+    /// Returns whether an instance that another one has replaced still has a lease (R28).
+    pub fn has_replaced_instance(&self, now: ClusterTime) -> bool {
+        self.instances.get_replaced_lease_end(Generation(u64::MAX), now).is_some()
+    }
+
     /// Returns whether the node is enrolled and neither cut off nor revoked.
     pub fn is_active(&self) -> bool {
         self.membership == Membership::Active

@@ -29,6 +29,16 @@ impl Mesh {
         flows
     }
 
+    /// Lists the pairs of which a stage lets the source pass a flow that change `id` removes, so that only the
+    /// destination can close it (R38).
+    pub fn list_exposed_pairs(&self, id: ChangeId) -> BTreeSet<[NodeId; 2]> {
+        let changes = self.changes.find(id).into_iter();
+        changes
+            .flat_map(|it| self.iter_exposed_flows_of(it))
+            .map(|it| [it.source, it.destination])
+            .collect()
+    }
+
     /// Returns the only end of `flow` that filters it, if the other is a machine of an old mesh (R35).
     pub fn find_sole_enforcer(&self, flow: &OpenFlow) -> Option<NodeId> {
         self.common.find_sole_enforcer([flow.source, flow.destination])

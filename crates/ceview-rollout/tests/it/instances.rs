@@ -698,3 +698,20 @@ fn assert_takeover_replaces_key(intermediate_count: u8) {
     let key = fleet.get_record("server").keys.active();
     assert_ne!(key, original_key, "the copy has the key of the original");
 }
+
+#[test]
+fn a_removal_is_warned_of_the_replaced_instance_that_will_hold_the_queue() {
+    for instance in [1, 2] {
+        let mut fleet = build_site();
+        ["scanner", "server"].iter().for_each(|name| fleet.take_offline(name));
+        connect_server(&mut fleet, instance, 0).unwrap();
+        let action = Action::ApplyPolicy(fleet.make_policy_request(&KEEP_HTTPS));
+        let action = fleet.mesh.prepare_request(Request::new(0, "test", action)).unwrap().action;
+        let is_warned = fleet.mesh.check_queue_hold(&action).is_some();
+        fleet.apply_grants(&KEEP_HTTPS);
+        let next_id = fleet.apply_grants(&[]);
+        fleet.run_for(SETTLE_TIME);
+        let is_queued = fleet.get_state(next_id) == ChangeState::Queued;
+        assert_eq!([is_warned, is_queued], [instance == 2; 2], "instance={instance}");
+    }
+}

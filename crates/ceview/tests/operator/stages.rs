@@ -190,3 +190,43 @@ fn a_revocation_that_only_a_suspected_instance_can_lack_is_provisional() {
     let text = cluster.run_expecting_success(&format!("change show {end}"));
     assert!(!text.contains("in 1d"), "{text}");
 }
+
+#[test]
+fn the_dry_run_of_a_grants_end_names_the_offline_destination_of_a_staged_flow() {
+    let cluster = Cluster::start(1);
+    for name in ["scanner", "server"] {
+        cluster.start_agent(name, &format!("--tag {name}"), "");
+    }
+    let id = cluster.get_json("access grant tag:scanner tag:server 22 --for 1h")["id"].take();
+    wait_until("the nodes are peers", || cluster.get_json("node show server")["peer_count"] == 1);
+    cluster.apply_grants(&[SSH], "--staged");
+    cluster.kill_agent("server");
+    let text = cluster.run_expecting_success(&format!("access revoke {id} --dry-run"));
+    assert_contains(&text, &["Completion would wait for"]);
+}
+
+#[test]
+fn a_dry_run_names_the_replaced_instance_of_a_live_node() {
+    let cluster = Cluster::start(1);
+    cluster.apply_grants(&[SSH], "");
+    cluster.start_agent("scanner", "--tag scanner", "");
+    let mut server = cluster.spawn_agent("server", "--tag server", "");
+    server.wait_for_status(|it| {
+        it["stop_reason"].is_null()
+            && it["peers"][0].is_object()
+            && it["persisted_generation"] == it["generation"]
+    });
+    server.kill();
+    cluster.kill_agent("scanner");
+    cluster.wait_for_node_state("server", "offline");
+    // A copy of the directory is another instance.
+    let original = server.data_directory.with_extension("original");
+    std::fs::rename(&server.data_directory, &original).unwrap();
+    let mut copy = std::process::Command::new("cp");
+    assert!(copy.arg("-a").arg(original).arg(&server.data_directory).status().unwrap().success());
+    server.restart();
+    cluster.wait_for_node_state("server", "live");
+    cluster.write_file("next.hujson", crate::cluster::render_policy(&[WEB]));
+    let text = cluster.run_expecting_success("policy apply next.hujson --dry-run");
+    assert_contains(&text, &["Completion would wait for"]);
+}
