@@ -16,3 +16,15 @@ Forwarding that name for every client lost: programs would have sent to the mach
 A query that reaches the agent through a caching resolver is not recognized.
 
 **Test.** `an_agent_that_is_the_only_nameserver_resolves_a_controller_with_a_single_label`.
+
+## Proxies, and a restart without a controller
+
+A model tester found two more faults.
+
+| symptom | cause | fix | test |
+|---|---|---|---|
+| After a restart, the agent never connected through `HTTPS_PROXY` or `--control-proxy` with a single label | Only the controllers' names counted as the agent's own lookups | The server asks the process's resolver which names it is looking up | `an_agent_that_is_the_only_nameserver_resolves_a_proxy_with_a_single_label` |
+| Without a lease, other programs got the controller's underlay address for a peer with its host name | Every failure of the lookup counted as no node | A name in the stored view fails with `SERVFAIL` | `a_peer_with_the_controllers_host_name_gets_no_underlay_address_without_a_lease` |
+
+**What remains.** If the server has never seen a query from its own socket, the agent's lookups may pass a caching resolver. While the agent looks the name up, the
+server then still forwards it for every client. `SERVFAIL` would keep the node from its controller for good.

@@ -8,7 +8,7 @@
 
 **Fix.** The agent remembers the removed peers of old flows. A node with the same name at the same address is no new owner.
 
-**What remains.** A node that learns of the replacement from a snapshot has no earlier record, and can still abort the socket. That was read in the code.
-A paused node that got its snapshot from a restore kept its socket, so remembering the names in advance had no failing test, and was not kept.
+At first the agent did that only for an update. It now also takes the removed peers from a snapshot of the same recovery epoch.
+A paused node that got its snapshot from a restore kept its socket without that.
 
-**Test.** `a_connected_udp_socket_reaches_the_replacement_of_its_peer_during_a_renumber`.
+**Tests.** `a_connected_udp_socket_reaches_the_replacement_of_its_peer_during_a_renumber` and `a_connected_udp_socket_reaches_a_replacement_that_its_node_learns_from_a_snapshot`.

@@ -10,4 +10,5 @@
 
 The tester also found that most clean stops of a leader logged an error about the closed log. A stopping process now drops the callbacks of its last writes instead of failing them.
 
-**Test.** None in the project. Both were checked with the tester's scripts.
+**Tests.** `a_link_that_returns_between_a_dial_and_a_call_is_pinged_at_the_next_round`, `a_peer_without_pings_is_removed_after_two_rounds_and_tested_until_its_upgrade`
+and `a_write_after_the_end_of_the_run_is_neither_acknowledged_nor_failed`.

@@ -1,6 +1,6 @@
 # Two messages that anyone on the path can forge
 
-**Found by** a model, in an earlier review. **Open.** The figures are from virtual time.
+**Found by** a model, in an earlier review. The first is fixed, and the second is **open**. The figures are from virtual time.
 
 ## The cookie `key gone`
 
@@ -11,9 +11,26 @@
 **A failed attempt.** A node that ignores the cookie passes the test, but a real cut-off node then gets timeouts, and
 `cut_off_node_without_a_session_is_told_by_a_peer_with_a_new_key` failed. The attempt was undone.
 
-**Not tried.** A node could sign the retirement with the old key before it erases it. That needs XEdDSA, a stored signature and a new message, since a cookie has 16 bytes.
+**Fix.** Before a node erases a retired key, that key signs its retirement and the recovery epoch. The node stores the signature, and sends it in the new
+message `0x8c`. The dialing node checks it with the public key that it dials, and ignores the cookie. A replay states nothing false.
 
-**Test.** `forged_reply_for_a_retired_key_causes_no_refusal` is expected to fail.
+The signature has the format of XEd25519. AWS-LC computes the nonce's point and verifies. It signs only with a key from a seed, so `signature.rs` adds
+the arithmetic modulo the group order and the conversion of the public key. Nobody but its author has reviewed that code.
+
+| option | why not |
+|---|---|
+| `curve25519-dalek` | a new dependency of the agent-only binary, which is at its size limit |
+| a signature by the identity key, or a hash commitment | peers hold neither, so each peer record would grow |
+| a MAC for each cut-off peer | [tried](cut-off-notice-is-lost.md#an-attempt-at-the-rest): the answering node cannot tell who dials |
+
+**Upgrades.** A node still sends the cookie too, because a cut-off node has often missed the upgrade. Such a node can still be deceived. A key that 0.5.0 has
+erased has no signature, so a cut-off node of 0.6.0 that dials it gets timeouts until it reaches a controller. Accepting the cookie for such keys would accept it for all.
+
+**Cost.** One signature for each retirement, and up to 768 bytes in the header. The two answers have 136 bytes, against the 148 of the initiation.
+A dial checks at most four signatures for each transmission, so an observer can still hide a true notice, as it could by dropping it.
+
+**Tests.** `forged_reply_for_a_retired_key_causes_no_refusal` was an expected failure, and now also sends the signature of another key.
+`cut_off_node_is_told_by_a_peer_that_has_rotated_and_restarted` covers the stored signature on real processes.
 
 ## A relay's delivery
 

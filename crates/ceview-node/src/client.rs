@@ -119,6 +119,7 @@ pub struct ControlClient {
     lock_id: LockId,
     key_ring: KeyRing,
     pub(crate) retired_keys: Vec<WireguardKey>,
+    pub(crate) signed_retirements: Vec<ceview_tunnel::SignedRetirement>,
     lease: LeaseState,
     /// `None` once the access grants of the view have changed.
     access_timer: Option<access::AccessTimer>,
@@ -179,6 +180,7 @@ impl ControlClient {
             has_interface_report: false,
             key_ring: KeyRing::restore(stored.header.keys, epoch),
             retired_keys: stored.header.retired_keys,
+            signed_retirements: stored.header.signed_retirements,
             fencing_token: lease.get_token(),
             lease,
             access_timer: None,
@@ -350,6 +352,7 @@ impl ControlClient {
         Header {
             keys: self.key_ring.get_all().to_vec(),
             retired_keys: self.retired_keys.clone(),
+            signed_retirements: self.signed_retirements.clone(),
             cluster: self.cluster.clone(),
             has_unconfirmed_anchors: self.has_unconfirmed_anchors,
             ranges: self.ranges.clone(),

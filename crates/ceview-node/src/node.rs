@@ -360,6 +360,7 @@ impl Node {
             self.run_unchecked(now, output, |plane, context| {
                 plane.set_private_keys(context, &keys)
             });
+            self.client.sign_retirements(&self.installed_keys);
             self.installed_keys = keys;
             self.install_retired_keys();
         }
@@ -476,7 +477,9 @@ impl Node {
     }
 
     fn install_retired_keys(&mut self) {
-        self.data_plane.iter_mut().for_each(|it| it.set_retired_keys(&self.client.retired_keys));
+        if let Some(data_plane) = &mut self.data_plane {
+            data_plane.set_retired_keys(&self.client.retired_keys, &self.client.signed_retirements);
+        }
     }
 
     fn create_data_plane(&mut self, now: Now) {

@@ -62,6 +62,9 @@ pub struct Header {
     /// The node is ephemeral and not revoked, so an unknown key means that it was removed (R17).
     #[serde(with = "ceview_model::encoding::added")]
     pub is_ephemeral: bool,
+    /// The signatures of `retired_keys`. A key that a release before 0.6.0 has erased has none.
+    #[serde(with = "ceview_model::encoding::added")]
+    pub signed_retirements: Vec<ceview_tunnel::SignedRetirement>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

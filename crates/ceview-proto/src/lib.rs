@@ -48,7 +48,9 @@ pub use record_stream::RecordStream;
 #[cfg(any(test, feature = "fuzzing"))]
 pub use record_stream::fuzz;
 pub use relay_tls::{MAX_UNSENT_BYTES, MeasuredStream, RelayAcceptor, RelayStream, SEGMENT_PROBE};
-pub use resolver::{resolve_host, resolve_host_with_fallback, resolve_or_use_cache};
+pub use resolver::{
+    is_resolving_host, resolve_host, resolve_host_with_fallback, resolve_or_use_cache,
+};
 pub use scrape::{METRICS_CONTENT_TYPE, answer_scrape};
 pub use secret_file::{
     create_private_directory, inherit_file_owner, replace_secret_file, write_secret_file,

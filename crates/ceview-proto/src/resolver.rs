@@ -58,6 +58,14 @@ pub async fn resolve_or_use_cache(
     Ok(current.ok().and_then(Result::ok).unwrap_or(cached))
 }
 
+/// Returns whether a lookup of `host`, with any port, is in progress in this process.
+pub fn is_resolving_host(host: &str) -> bool {
+    ENTRIES.lock().iter().any(|(name, entry)| {
+        let name = name.rsplit_once(':').map(|(name, _)| name.trim_end_matches('.'));
+        entry.lookup.is_some() && name.is_some_and(|name| name.eq_ignore_ascii_case(host))
+    })
+}
+
 /// Waits for the lookup of `name` that is in progress, or starts one that calls `look_up`.
 async fn run_lookup(
     name: &str,

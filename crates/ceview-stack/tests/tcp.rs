@@ -435,3 +435,68 @@ async fn answer_to_a_probe_confirms_a_drain_only_without_data_in_flight() {
     sleep(Duration::from_secs(2)).await;
     assert!(probe_drain().await);
 }
+
+/// Returns the time from a write and its shutdown to the reader's end of stream, and the packets until then.
+async fn measure_stream_end(
+    conditions: Conditions,
+    seed: u64,
+    is_fin_delayed: bool,
+    has_reader_shut_down: bool,
+) -> (Duration, usize) {
+    let network = Network::start(conditions, seed);
+    let (mut reader, mut writer) = network.connect().await;
+    if has_reader_shut_down {
+        reader.shutdown().await.unwrap();
+        assert_eq!(writer.read(&mut [0]).await.unwrap(), 0);
+    }
+    tokio::time::sleep(Duration::from_secs(10)).await;
+    if is_fin_delayed {
+        writer.delay_fin();
+    }
+    let (bytes, mut received) = (generate_bytes(1000, seed), Vec::new());
+    let (started_at, packet_count) =
+        (tokio::time::Instant::now(), network.link.lock().packet_count);
+    writer.write_all(&bytes).await.unwrap();
+    writer.shutdown().await.unwrap();
+    reader.read_to_end(&mut received).await.unwrap();
+    assert_eq!(received, bytes);
+    (started_at.elapsed(), network.link.lock().packet_count - packet_count)
+}
+
+#[tokio::test(start_paused = true)]
+async fn delayed_fin_costs_one_round_trip_and_none_after_the_peers_fin() {
+    for delay in [1, 25, 300].map(Duration::from_millis) {
+        let conditions = Conditions { delay, ..Conditions::default() };
+        for (is_fin_delayed, has_reader_shut_down, expected) in
+            [(false, false, delay), (true, false, 3 * delay), (true, true, delay)]
+        {
+            let (duration, packet_count) =
+                measure_stream_end(conditions, 0, is_fin_delayed, has_reader_shut_down).await;
+            println!("is_fin_delayed={is_fin_delayed} {duration:?} packet_count={packet_count}");
+            assert_eq!(duration, expected, "has_reader_shut_down={has_reader_shut_down}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn delayed_fin_costs_one_round_trip_on_a_lossy_link() {
+    let delay = Duration::from_millis(25);
+    for jitter in [Duration::ZERO, Duration::from_millis(5)] {
+        let conditions =
+            Conditions { delay, jitter, loss_probability: 0.05, ..Conditions::default() };
+        let mut durations = [Vec::new(), Vec::new()];
+        for (index, is_fin_delayed) in [false, true].into_iter().enumerate() {
+            for seed in 0..500 {
+                let stream_end = measure_stream_end(conditions, seed, is_fin_delayed, false);
+                let result = tokio::time::timeout(Duration::from_secs(120), stream_end).await;
+                durations[index].push(result.expect("the stream has no end").0);
+            }
+            durations[index].sort();
+            let percentiles = [250, 450, 495].map(|rank| durations[index][rank]);
+            println!("is_fin_delayed={is_fin_delayed} {jitter:?} percentiles={percentiles:?}");
+        }
+        if jitter.is_zero() {
+            assert_eq!(durations.map(|it| it[250]), [delay, 3 * delay]);
+        }
+    }
+}

@@ -32,7 +32,9 @@ mod wire_samples;
 
 pub use ceview_wireguard::{PrivateKey, generate_secret};
 pub use context::{Config, Context};
-pub use data_plane::{DataPlane, DataPlaneSnapshot, DatagramBatch, DecryptedBatch, OldFlowScan};
+pub use data_plane::{
+    DataPlane, DataPlaneSnapshot, DatagramBatch, DecryptedBatch, OldFlowScan, SignedRetirement,
+};
 pub use entropy::Entropy;
 pub use event::{Counters, DropReason, Event, FlowRefusal, PeerStatus, RefusalReason};
 pub use filter::{FlowClock, FlowWrite, HostConnections, MirroredFlows, StoredFlows};

@@ -1,7 +1,8 @@
 //! WireGuard's messages, handshake, cookies and transport encryption.
 //!
 //! This crate composes primitives from libraries as section 5.4 of the WireGuard paper specifies,
-//! and implements none itself. It has no timers, no peer table and no I/O. Each step of a handshake
+//! and implements only the modular arithmetic of a [`Signature`] itself.
+//! It has no timers, no peer table and no I/O. Each step of a handshake
 //! is a function of its arguments, so any thread can run it. `journal/wireguard-engine.md` compares
 //! it with the alternatives.
 //!
@@ -19,6 +20,7 @@ mod key;
 mod message;
 mod noise;
 mod replay;
+mod signature;
 mod transport;
 
 pub use cookie::{Cookie, CookieIssuer};
@@ -28,4 +30,5 @@ pub use message::{
     CookieReply, HandshakeMessage, Initiation, Mac, Message, Response, SessionIndex,
     TransportHeader, get_datagram_size,
 };
+pub use signature::{Signature, verify_signature};
 pub use transport::{Cipher, CipherSnapshot, TransportKeys};

@@ -882,6 +882,36 @@ fn upload_is_delivered_after_both_ends_have_shut_down_and_the_servers_agent_has_
     }
 }
 
+/// A machine's shutdown sends SIGTERM to the delivering process and to the reader, in either order.
+#[test]
+fn delivering_process_logs_sigterm_and_a_reader_that_ends_first() {
+    const LOSS: &str = "its connection ended before the reader took it";
+    let mut mesh = Mesh::start(&["tcp:80"]);
+    let [(upload, reader), (_, ending_reader)] = [(); 2].map(|()| {
+        let (client, server) = mesh.connect_to_service();
+        server.shutdown(Shutdown::Write).unwrap();
+        let upload = send_unread_upload(&client, &server, STACK_BUFFER_CAPACITY / 2);
+        wait_until_closed(&client);
+        (upload, server)
+    });
+    send_signal(mesh.server.get_pid(), Signal::TERM);
+    assert!(mesh.server.wait_for_exit().success());
+    let log = mesh.server.read_log();
+    let line = log.lines().find(|line| line.contains("another process delivers")).unwrap();
+    let pid = line.split_once("pid=").unwrap().1.trim().parse().unwrap();
+    // The process ignores the signal until it has its streams.
+    let signal_process = || {
+        send_signal(pid, Signal::TERM);
+        mesh.server.read_log()
+    };
+    wait_until(signal_process, |log| log.contains("unless its reader takes it before SIGKILL"));
+    assert!(!mesh.server.read_log().contains(LOSS));
+    drop(ending_reader);
+    wait_until(|| mesh.server.read_log(), |log| log.contains(LOSS));
+    assert_complete_stream(&reader, &upload);
+    assert_eq!(mesh.server.read_log().matches(LOSS).count(), 1);
+}
+
 /// Reading ahead lets the client finish into the buffers of its own agent. The kernel sizes those
 /// buffers, so the test tries several lengths around each limit of that reading.
 #[test]

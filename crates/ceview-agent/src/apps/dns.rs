@@ -8,11 +8,12 @@ use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::os::fd::BorrowedFd;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use ceview_model::control::PeerTarget;
 use ceview_node::Node;
-use ceview_proto::{UdpListener, to_canonical_address};
+use ceview_proto::{UdpListener, is_resolving_host, to_canonical_address};
 use hickory_proto::op::{Edns, Message, MessageType, Metadata, OpCode, Query, ResponseCode};
 use hickory_proto::rr::rdata::PTR;
 use hickory_proto::rr::{DNSClass, Name, RData, Record, RecordType};
@@ -96,6 +97,8 @@ pub(super) struct Server {
     upstreams: Upstreams,
     /// When a lookup last timed out for lack of a controller.
     timed_out_at: Mutex<Option<Instant>>,
+    /// A lookup of this process has come from its own socket, so no caching resolver lies between.
+    has_seen_own_query: AtomicBool,
     /// Set by a reload, after which `node` answers nothing.
     successor: SetOnce<SuccessorQueue>,
     /// Has a token for each query until its response is sent.
@@ -114,9 +117,22 @@ impl Directory for Server {
             (is_controller_host(node, &host) && !is_served).then(|| node.get_new_owner_timeout())
         };
         if let Some(limit) = self.node.read_node(read_limit).await.flatten() {
+            let lookup = self.node.resolve(PeerTarget::Name(name.clone()));
             let result =
-                tokio::time::timeout(limit, self.node.resolve(PeerTarget::Name(name))).await;
-            return result.ok().and_then(Result::ok).ok_or(ResponseCode::NXDomain);
+                tokio::time::timeout(limit, lookup).await.map(|it| it.map_err(convert_refusal));
+            let result = result.unwrap_or(Err(ResponseCode::ServFail));
+            if result != Err(ResponseCode::ServFail) {
+                return result;
+            }
+            // Another server's answer for a known node would send a program's traffic outside the mesh.
+            let may_be_own_query =
+                !self.has_seen_own_query.load(Ordering::Relaxed) && is_resolving_host(&name);
+            let is_node = self.node.read_node(move |node| has_node_named(node, &name)).await;
+            return if may_be_own_query || is_node == Some(false) {
+                Err(ResponseCode::NXDomain)
+            } else {
+                result
+            };
         }
         let timed_out_at = *self.timed_out_at.lock();
         let mut limit = None;
@@ -152,6 +168,13 @@ fn is_controller_host(node: &Node, name: &str) -> bool {
         .any(|it| it.to_ascii_lowercase().starts_with(&prefix))
 }
 
+fn has_node_named(node: &Node, name: &str) -> bool {
+    node.client().view().is_some_and(|view| {
+        let mut records = view.peers.values().map(|peer| &peer.record).chain([&view.local]);
+        records.any(|record| record.identity.name == name)
+    })
+}
+
 /// Returns whether this process has a UDP socket with the local address `address`. A TCP socket can share its
 /// address with any client.
 fn is_own_socket(address: SocketAddr) -> bool {
@@ -175,13 +198,13 @@ struct ClientDirectory<'a> {
 }
 
 impl Directory for ClientDirectory<'_> {
-    /// A node can have a controller's host name, and the agent itself means the controller.
+    /// A node can have the host name of a controller, a proxy or a relay, and the agent itself means the host.
     async fn find_address(&self, name: SmolStr) -> Result<Ipv4Addr, ResponseCode> {
-        let (host, client) = (name.clone(), self.client);
-        let is_controller = self.server.node.read_node(move |it| is_controller_host(it, &host));
-        if is_controller.await == Some(true)
+        let client = self.client;
+        if is_resolving_host(&name)
             && tokio::task::spawn_blocking(move || is_own_socket(client)).await.unwrap_or(false)
         {
+            self.server.has_seen_own_query.store(true, Ordering::Relaxed);
             return Err(ResponseCode::NXDomain);
         }
         self.server.find_address(name).await
@@ -203,8 +226,8 @@ impl Server {
             Ok(listen) if upstream_servers.is_empty() => Upstreams::System { listen },
             _ => Upstreams::Fixed(upstream_servers),
         };
-        let (timed_out_at, successor, pending_queries) = Default::default();
-        Self { node, upstreams, timed_out_at, successor, pending_queries }
+        let (timed_out_at, has_seen_own_query, successor, pending_queries) = Default::default();
+        Self { node, upstreams, timed_out_at, has_seen_own_query, successor, pending_queries }
     }
 
     async fn answer_query(

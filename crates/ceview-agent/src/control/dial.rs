@@ -409,6 +409,54 @@ mod tests {
         }
     }
 
+    /// A known issue: the race between the targets ends at the first TCP connection.
+    #[tokio::test]
+    #[should_panic(expected = "a silent proxy holds the dial")]
+    async fn dial_tries_another_proxy_while_the_first_is_silent() {
+        let (mut targets, mut client_hellos) = (Vec::new(), tokio::task::JoinSet::new());
+        for _ in 0..2 {
+            let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let address = listener.local_addr().unwrap().to_string();
+            targets.push(ceview_node::DialTarget { address, delay: Duration::ZERO });
+            client_hellos.spawn(async move {
+                loop {
+                    let stream = listener.accept().await.unwrap().0;
+                    if stream.peek(&mut [0]).await.is_ok_and(|length| length > 0) {
+                        return stream;
+                    }
+                }
+            });
+        }
+        let (now, lifetime) = (std::time::SystemTime::now(), Duration::from_secs(3600));
+        let authority = ceview_proto::CertificateAuthority::generate(now, lifetime).unwrap();
+        let trust_anchors = authority.get_trust_anchors();
+        let node = NodeDialer {
+            dialer: Arc::new(Dialer::new(CryptoBudget::new(1))),
+            platform: Arc::new(OperatingSystem),
+            cluster: Arc::new(ClusterInfo { trust_anchors, ..Default::default() }),
+            source: None,
+            segment_size: SegmentSize::Full,
+            connect_timer: ConnectTimer::default(),
+        };
+        let request = DialRequest {
+            targets,
+            cluster: node.cluster.clone(),
+            keys: KeyPair::new(
+                KeyPair::ENROLLMENT,
+                ceview_model::WireguardKey([9; 32]),
+                Default::default(),
+            ),
+            handshake_timeout: Duration::from_secs(60),
+            can_wait: false,
+            needs_minimal_segments: false,
+        };
+        let _dial = tokio::spawn(async move { node.dial_session(request).await.is_ok() });
+        let first_hello = timeout(Duration::from_secs(60), client_hellos.join_next()).await;
+        let _silent_stream = first_hello.expect("no handshake has begun");
+        let second_hello = timeout(Duration::from_secs(1), client_hellos.join_next()).await;
+        assert!(second_hello.is_ok(), "a silent proxy holds the dial");
+    }
+
     #[tokio::test]
     async fn partitioned_nodes_leave_the_handshake_slots_to_the_rest_of_their_host() {
         let remote = SocketAddr::from((Ipv4Addr::LOCALHOST, 1));

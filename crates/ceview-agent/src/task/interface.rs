@@ -123,15 +123,21 @@ impl InterfaceState {
         self.old_flows.retain(|flow| !is_replaced(flow));
     }
 
+    fn record_removed_peers(&mut self, view: &NodeView, change: &ViewChange) {
+        for (&id, previous) in &change.previous_records {
+            if let Some(removed) = previous.as_ref().filter(|_| view.get_record(id).is_none()) {
+                self.removed_peers.insert(id, removed.clone());
+            }
+        }
+    }
+
     fn handle_view_change(&mut self, node: &mut Node, change: &ViewChange, now: Now) {
         let Some(view) = node.client().view() else { return };
         let previous_local = change.previous_records.get(&view.local.id).and_then(Option::as_ref);
         let mut is_kernel_behind = previous_local.is_some_and(|it| it.legacy != view.local.legacy);
         let mut has_step = false;
+        self.record_removed_peers(view, change);
         for (&id, previous) in &change.previous_records {
-            if let Some(removed) = previous.as_ref().filter(|_| view.get_record(id).is_none()) {
-                self.removed_peers.insert(id, removed.clone());
-            }
             let previous = previous.as_ref().map(|record| record.addresses);
             let current = view.get_record(id).map(|record| record.addresses);
             let Some(addresses) = current.filter(|&it| previous != Some(it)) else { continue };
@@ -180,6 +186,12 @@ impl NodeTask {
                 interface.handle_view_change(&mut self.node, change, now)
             }
             ClientEvent::SnapshotApplied(_) | ClientEvent::RangesChanged => {
+                // After a restore, a node with the name of a lost one is not its replacement.
+                if let ClientEvent::SnapshotApplied(change) = event
+                    && let Some(view) = self.node.client().view().filter(|_| !change.has_new_epoch)
+                {
+                    interface.record_removed_peers(view, change);
+                }
                 interface.list_old_flows(&mut self.node, None, now);
                 interface.require_update(&mut self.node);
             }

@@ -164,36 +164,27 @@ impl Replica {
     }
 
     async fn monitor_peer(self, id: ControllerId) {
-        let mut has_answered_call = false;
-        loop {
-            let started_at = tokio::time::Instant::now();
-            let had_answered_call = std::mem::take(&mut has_answered_call);
-            match self.connections.connect(id, Purpose::Ping).await {
-                Ok(connection) => {
-                    let Err(error) = self.send_pings(id, connection).await;
-                    tracing::debug!(%id, "closed a connection for pings: {error:#}");
-                    self.connections.drop_idle_connections(id);
-                }
-                Err(error) if is_connection_refused(&error) => {
-                    self.peer_health.lock().record_refusal(id)
-                }
-                // Release 0.4.0 closes a connection for pings, and answers calls. A link that returns between
-                // the two looks the same, but only once.
-                Err(_) => {
-                    let call = self.connections.call(
-                        id,
-                        &Request::GetFormatVersion,
-                        self.get_status_timeout(),
-                    );
-                    has_answered_call = call.await.is_ok();
-                    if has_answered_call && had_answered_call {
-                        self.peer_health.lock().remove_peer(id);
-                        sleep(UPGRADE_CHECK_INTERVAL).await;
-                    }
-                }
+        let remove_peer = || self.peer_health.lock().remove_peer(id);
+        repeat_ping_rounds(|| self.run_ping_round(id), remove_peer).await
+    }
+
+    /// Pings `id` until the connection fails. Returns whether it took no such connection, but answered a call.
+    async fn run_ping_round(&self, id: ControllerId) -> bool {
+        match self.connections.connect(id, Purpose::Ping).await {
+            Ok(connection) => {
+                let Err(error) = self.send_pings(id, connection).await;
+                tracing::debug!(%id, "closed a connection for pings: {error:#}");
+                self.connections.drop_idle_connections(id);
             }
-            tokio::time::sleep_until(started_at + REDIAL_DELAY).await;
+            Err(error) if is_connection_refused(&error) => {
+                self.peer_health.lock().record_refusal(id)
+            }
+            Err(_) => {
+                let (request, limit) = (Request::GetFormatVersion, self.get_status_timeout());
+                return self.connections.call(id, &request, limit).await.is_ok();
+            }
         }
+        false
     }
 
     async fn send_pings(
@@ -225,7 +216,62 @@ impl Replica {
     }
 }
 
+/// Release 0.4.0 closes a connection for pings, and answers calls, for which `run_round` returns `true`.
+/// A link that returns between the two looks the same, but only once.
+async fn repeat_ping_rounds<F: Future<Output = bool>>(
+    mut run_round: impl FnMut() -> F,
+    mut remove_peer: impl FnMut(),
+) {
+    let mut had_answered_call = false;
+    loop {
+        let started_at = tokio::time::Instant::now();
+        let has_answered_call = run_round().await;
+        if std::mem::replace(&mut had_answered_call, has_answered_call) && has_answered_call {
+            remove_peer();
+            sleep(UPGRADE_CHECK_INTERVAL).await;
+        }
+        tokio::time::sleep_until(started_at + REDIAL_DELAY).await;
+    }
+}
+
 fn is_connection_refused(error: &anyhow::Error) -> bool {
     let kind = error.downcast_ref().map(std::io::Error::kind);
     kind == Some(std::io::ErrorKind::ConnectionRefused)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the milliseconds at which the rounds with `results` began, and at which the peer was removed.
+    async fn run_rounds(results: &[bool]) -> (Vec<u128>, Vec<u128>) {
+        let (origin, mut results) = (tokio::time::Instant::now(), results.iter().copied());
+        let (mut round_times, mut removal_times) = (Vec::new(), Vec::new());
+        let run_round = || {
+            let result = results.next();
+            round_times.extend(result.map(|_| origin.elapsed().as_millis()));
+            async move {
+                match result {
+                    Some(result) => result,
+                    None => std::future::pending().await,
+                }
+            }
+        };
+        let remove_peer = || removal_times.push(origin.elapsed().as_millis());
+        let rounds = repeat_ping_rounds(run_round, remove_peer);
+        tokio::time::timeout(Duration::from_secs(60), rounds).await.unwrap_err();
+        (round_times, removal_times)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_link_that_returns_between_a_dial_and_a_call_is_pinged_at_the_next_round() {
+        let times = run_rounds(&[false, true, false, true, false]).await;
+        assert_eq!(times, (vec![0, 250, 500, 750, 1000], vec![]));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_peer_without_pings_is_removed_after_two_rounds_and_tested_until_its_upgrade() {
+        let times = run_rounds(&[true, true, true, false, true, false]).await;
+        assert_eq!(times, (vec![0, 250, 5250, 10_250, 10_500, 10_750], vec![250, 5250]));
+    }
 }

@@ -71,6 +71,22 @@ async fn a_snapshot_that_cannot_be_opened_fails_only_its_transfer() {
     assert!(snapshot.snapshot.into_reader().is_err());
 }
 
+/// An acknowledgement would exceed the run's final record, and Raft logs an error as a fault of the disk.
+#[tokio::test]
+async fn a_write_after_the_end_of_the_run_is_neither_acknowledged_nor_failed() {
+    let directory = TempDir::new().unwrap();
+    let mut log = create_log_store(&directory.path().join("log"));
+    for (index, expected) in [(0, Some(true)), (1, None)] {
+        let (sender, receiver) = <TypeConfig as openraft::type_config::TypeConfigExt>::oneshot();
+        let entry = LogEntry { log_id: build_log_id(1, index), payload: EntryPayload::Blank };
+        log.append([entry], IOFlushed::signal(sender)).await.unwrap();
+        assert_eq!(receiver.await.ok().map(|result| result.is_ok()), expected, "index={index}");
+        log.lock_run_recorder().finish().unwrap();
+    }
+    log.sync_committed().await.unwrap_err();
+    log.close().await;
+}
+
 pub(super) fn build_log_id(term: u64, index: u64) -> LogId {
     LogId::new(LeaderId { term, node_id: IDENTITY.controller_id }, index)
 }

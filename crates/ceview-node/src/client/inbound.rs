@@ -7,6 +7,7 @@ use ceview_model::control::{
     ControllerMessage, LeaseGrant, PeerTarget, PeeringRefusal, Rejection, ResyncReason,
 };
 use ceview_model::{Endpoints, Head, KeyChain, NodeId, NodeView, Update, UpdateError, ViewChange};
+use ceview_tunnel::{PrivateKey, SignedRetirement};
 use smol_str::{SmolStr, ToSmolStr};
 
 use super::{ControlClient, Phase, Sent};
@@ -334,6 +335,7 @@ impl ControlClient {
             self.retired_keys.splice(..0, held.filter(|&key| !view.local.keys.contains(key)));
             self.retired_keys.truncate(MAX_RETIRED_KEY_COUNT);
         }
+        self.signed_retirements.retain(|it| self.retired_keys.contains(&it.key));
         if self.key_ring.prune_pairs(view) {
             self.persistence.mark_header_dirty();
         }
@@ -346,6 +348,17 @@ impl ControlClient {
             self.discard_lease(StopReason::CutOff);
         }
         self.activate_grant();
+    }
+
+    /// Signs the retirement of each of `keys` that a rotation has retired. This has to precede its erasure.
+    pub(crate) fn sign_retirements(&mut self, keys: &[PrivateKey]) {
+        let Some(epoch) = self.view().map(|view| view.head.epoch) else { return };
+        for key in keys.iter().filter(|key| self.retired_keys.contains(&key.public_key())) {
+            if self.signed_retirements.iter().all(|it| it.key != key.public_key()) {
+                self.signed_retirements.push(SignedRetirement::new(key, epoch));
+                self.persistence.mark_header_dirty();
+            }
+        }
     }
 
     fn activate_grant(&mut self) {

@@ -7,6 +7,7 @@ use ceview_model::{NodeId, TCP};
 use ceview_wireguard::{Message, SessionIndex, TransportHeader};
 
 use super::flow_messages::FlowMessage;
+use super::retired_keys::parse_retirement_notice;
 use super::{Context, DataPlane, PeerState};
 use crate::filter::{Denial, Direction, FilterContext, PacketRewrite};
 use crate::fragment::Fragment;
@@ -143,6 +144,9 @@ impl DataPlane {
             }
             return Ok(());
         }
+        if let Some((index, signature)) = parse_retirement_notice(bytes) {
+            return self.handle_retirement_notice(context, index, &signature);
+        }
         match Message::parse(bytes).ok_or(DropReason::InvalidDatagram)? {
             Message::Transport(header) => self.handle_transport(
                 context,
@@ -154,7 +158,7 @@ impl DataPlane {
             Message::Response(response) => self.handle_response(path, response),
             Message::CookieReply(reply) => {
                 let peer_id = self.find_session_peer(reply.receiver_index)?;
-                if !self.handle_retired_key_reply(context, peer_id, reply) {
+                if !self.is_retired_key_reply(peer_id, reply) {
                     self.update_tunnel(context, peer_id, |tunnel, context| {
                         tunnel.handle_cookie_reply(context, path, reply);
                     });

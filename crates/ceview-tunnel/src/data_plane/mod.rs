@@ -47,6 +47,7 @@ use ended_flows::EndedFlows;
 use flow_messages::{FlowExchange, PeerExchange};
 pub use old_flows::OldFlowScan;
 use refresh::RefreshSweep;
+pub use retired_keys::SignedRetirement;
 pub use snapshot::DataPlaneSnapshot;
 use stored_flows::InheritedFlows;
 use suspension::Suspensions;
@@ -90,7 +91,7 @@ pub struct DataPlane {
     confirmations: ConfirmationBatch,
     /// The number of `peers` with `is_on_old_local_key`.
     old_local_key_peer_count: usize,
-    retired_keys: Box<[WireguardKey]>,
+    retired_keys: Box<[(WireguardKey, Option<ceview_wireguard::Signature>)]>,
     rule_version: RuleVersion,
     revocation_sweep: RevocationSweep,
     refresh_sweep: RefreshSweep,

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use ceview_model::WireguardKey;
-use ceview_wireguard::{Cipher, Cookie, CookieReply, Initiator, Response};
+use ceview_wireguard::{Cipher, Cookie, CookieReply, Initiator, Response, SessionIndex};
 
 use super::key_choice::get_replaced_key;
 use super::reachability::Arrival;
@@ -26,6 +26,7 @@ const MAX_SESSION_COUNT: usize = 8;
 /// Bound the work and the datagrams that an observer of a handshake can cause with forged answers.
 const MAX_QUEUED_RESPONSE_COUNT: u8 = 4;
 const MAX_COOKIE_RETRY_COUNT: u8 = 4;
+const MAX_CHECKED_NOTICE_COUNT: u8 = 4;
 
 /// How long a node tries the peer's new key before it answers the old one, in case the peer has lost
 /// the new one with its disk. That peer still connects within the 2 s of P3.
@@ -231,6 +232,15 @@ impl Tunnel {
         reply.decrypt_cookie(session.keys.remote, &attempt.build_initiation()?.mac1)
     }
 
+    /// Returns the key that the open initiation with `index` dials, if a notice for it is worth a check.
+    pub fn admit_retirement_notice(&mut self, index: SessionIndex) -> Option<WireguardKey> {
+        let index = self.find_index(index)?;
+        let key = self.sessions[index].keys.remote;
+        let count = &mut self.sessions[index].get_attempt()?.checked_notice_count;
+        *count = count.saturating_add(1);
+        (*count <= MAX_CHECKED_NOTICE_COUNT).then_some(key)
+    }
+
     /// Repeats a handshake message on `path` with the cookie that the peer demands under load.
     pub fn handle_cookie_reply(
         &mut self,
@@ -259,6 +269,7 @@ impl Tunnel {
         let State::Initiated(attempt) = &mut self.sessions[index].state else { return };
         let Some(initiation) = attempt.build_initiation() else { return };
         attempt.send_count += 1;
+        attempt.checked_notice_count = 0;
         if has_session || attempt.send_count == 1 {
             scope = scope.min(PathScope::Published);
         } else if scope == PathScope::AllRelays {

@@ -58,6 +58,8 @@ pub(super) struct Attempt {
     pub cookie: Option<Cookie>,
     pub send_count: u32,
     pub queued_response_count: u8,
+    /// The signatures that were checked since the last transmission.
+    pub checked_notice_count: u8,
     pub last_response_mac: Option<Mac>,
 }
 

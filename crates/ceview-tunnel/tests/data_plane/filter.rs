@@ -593,6 +593,46 @@ fn two_nodes_that_both_deny_a_staged_flow_exchange_no_datagrams() {
     }
 }
 
+/// A known issue: an agent before 0.6.0 neither sets nor reads the flag of a datagram that is no reply.
+#[test]
+#[should_panic(expected = "a datagram passes that both nodes deny")]
+fn staged_flow_that_both_deny_passes_no_datagram_with_an_agent_before_0_6_0() {
+    let mut network = create_network(&[]);
+    let ends = [0, 1].map(|index| (get_old_address(index), 7946));
+    let packets = [0, 1].map(|sender| build_udp(ends[sender], ends[1 - sender], b"gossip"));
+    for index in [0, 1] {
+        network.set_rules(&[index], &[build_rule(index, 1 - index, UDP, None)]);
+    }
+    for peer in network[0].view.peers.values_mut() {
+        let capabilities = &mut Arc::make_mut(&mut peer.endpoints).capabilities;
+        *capabilities = capabilities.without(ceview_model::Capability::UnsolicitedFlag);
+    }
+    BOTH.iter().for_each(|&sender| network.send(sender, &packets[sender]));
+    network.run_for(millis(100));
+    let has_passed = network.transfer(0, 1, &packets[0]).contains(&packets[0]);
+    assert!(!has_passed, "a datagram passes that both nodes deny");
+}
+
+/// A known issue: the notice is the tunnel's last message, so nothing repeats it.
+#[test]
+#[should_panic(expected = "the client gets no reset")]
+fn connection_is_reset_if_the_notice_of_an_ended_peering_is_lost() {
+    let mut network = create_network(&[build_rule(0, 1, TCP, Some(22))]);
+    open_connection(&mut network);
+    network[0].inbox.clear();
+    network.loss_rate = 1.0;
+    network.set_rules(&[1], &[]);
+    network.apply(1, vec![Operation::RemovePeer(NodeId(0))]);
+    network.run_for(millis(600));
+    network.loss_rate = 0.0;
+    for _ in 0..10 {
+        network.send(0, &build_client_segment());
+        network.run_for(seconds(1));
+    }
+    let has_reset = network[0].take_packets().iter().any(|it| parse_reset(it).is_some());
+    assert!(has_reset, "the client gets no reset");
+}
+
 /// Node 0 keeps the rule, as without a controller.
 #[test]
 fn connection_is_reset_at_an_end_that_lacks_the_removal() {

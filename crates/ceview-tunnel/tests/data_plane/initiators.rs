@@ -413,6 +413,28 @@ fn datagram_flows_of_the_previous_release_continue() {
     }
 }
 
+/// A known issue: the file of release 0.4.0 has no time of a flow's last datagram.
+#[test]
+#[should_panic(expected = "an expired flow passes")]
+fn datagram_flow_that_was_idle_at_an_upgrade_from_0_4_0_expires_in_time() {
+    let mut network = create_network(&[build_rule(0, 1, UDP, Some(22))]);
+    let reply = build_udp(get_server(), get_client(), b"stream");
+    assert_passes(&mut network, 0, &build_udp(get_client(), get_server(), b"subscribe"));
+    network.run_for(seconds(170));
+    for (index, ports_and_direction) in
+        [[0xc0, 0xb8, 0x02, 22, 0], [22, 0xc0, 0xb8, 0x02, 1]].iter().enumerate()
+    {
+        let bytes = [&[2, 1, 9, 1 - index as u8, UDP][..], ports_and_direction, &[1, 1]].concat();
+        network.restart_with_flows(
+            index,
+            &StoredFlows { bytes, ..build_previous_file(UDP, &[], true, 0) },
+        );
+    }
+    reconnect(&mut network, 0);
+    network.run_for(seconds(100));
+    assert!(!does_pass(&mut network, 1, &reply), "an expired flow passes");
+}
+
 #[test]
 fn connection_of_the_previous_release_keeps_its_initiator() {
     let rules = [build_rule(0, 1, TCP, None), build_rule(1, 0, TCP, None)];

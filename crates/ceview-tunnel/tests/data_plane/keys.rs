@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ceview_model::{NodeId, Operation};
-use ceview_tunnel::{DropReason, RefusalReason};
+use ceview_tunnel::{DropReason, RefusalReason, SignedRetirement};
 use rand::RngExt;
 
 use crate::support::{Network, millis, seconds};
@@ -238,12 +238,12 @@ fn time_in_suspend_counts_toward_the_age_of_a_session() {
 
 /// Node 0 rotates its key and cuts node 1 off. Node 1 then sends for `duration`. Returns its first refusal.
 fn dial_after_cut_off(mut network: Network, duration: Duration) -> Option<RefusalReason> {
-    let old_key = network[0].view.local.keys.active();
+    let retirement = SignedRetirement::new(&network[0].private_keys[0], network[0].view.head.epoch);
     let [accept, switch, retire] = network.generate_key(0);
     network.apply(0, vec![accept, switch]);
     network.run_for(seconds(10));
     network.apply(0, vec![Operation::SetCutOff(NodeId(1), true), retire]);
-    network[0].data_plane.set_retired_keys(&[old_key]);
+    network[0].data_plane.set_retired_keys(&[retirement.key], &[retirement]);
     network.run_for(seconds(3600));
     network.run_echoes(&[(1, 0)], millis(20), duration, |_, _| {});
     network[1].take_refusals().first().copied()
@@ -286,9 +286,8 @@ fn cut_off_node_without_a_session_is_told_by_a_peer_with_a_new_key() {
     );
 }
 
-/// A known issue: the reply takes only the public key of node 0 and an initiation.
+/// The observer has the public key of node 0, each initiation, and the signature of another key.
 #[test]
-#[should_panic(expected = "left: Some(LocalCutOff)")]
 fn forged_reply_for_a_retired_key_causes_no_refusal() {
     use ceview_wireguard::{CookieReply, Message};
 
@@ -296,14 +295,20 @@ fn forged_reply_for_a_retired_key_causes_no_refusal() {
     (network[0].is_reachable, network.capture) = (false, Some(Vec::new()));
     let key = network[0].view.local.keys.active();
     let cookie = [*b"key gone", network[1].view.head.epoch.to_le_bytes()].concat();
+    let statement = [&b"ceview retired key 1"[..], &cookie[8..]].concat();
+    let signature = ceview_tunnel::PrivateKey::from_bytes([7; 32]).sign_message(&statement);
     network.run_echoes(&[(1, 0)], millis(20), seconds(5), |network, _| {
         for sent in network.capture.replace(Vec::new()).unwrap() {
             if let Some(Message::Initiation(initiation)) = Message::parse(&sent.bytes) {
                 let cookie = cookie[..].try_into().unwrap();
                 let reply = CookieReply::new(initiation, key, cookie, [0; 24]);
                 network.inject(sent.destination, sent.source, reply.as_datagram());
+                let index = initiation.sender_index.0;
+                let notice = [&[0x8c, 0, 0, 0], &index, signature.as_flattened()].concat();
+                network.inject(sent.destination, sent.source, &notice);
             }
         }
     });
     assert_eq!(network[1].take_refusals().first().copied(), None);
+    assert!(network[1].get_drop_count(DropReason::InvalidDatagram) > 0, "no signature was checked");
 }

@@ -190,3 +190,59 @@ fn a_peer_with_the_controllers_host_name_hides_no_controller() {
         assert_eq!(resolve_peer().unwrap(), expected);
     });
 }
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn a_peer_with_the_controllers_host_name_gets_no_underlay_address_without_a_lease() {
+    let mut testbed = crate::tun_support::Testbed::start_with_options(&["--node-address=one:7100"]);
+    let public_ip: std::net::Ipv4Addr = crate::PUBLIC_IP.parse().unwrap();
+    crate::exclusions::start_dns_server("192.0.2.53", public_ip.octets());
+    let (peer_namespace, namespace) = (testbed.add_machine(), testbed.add_machine());
+    let peer = peer_namespace.run(|| start_only_nameserver(&testbed, "one", &[]));
+    peer.wait_until_forwarding();
+    namespace.run(|| {
+        let mut agent = start_only_nameserver(&testbed, "dock", &[]);
+        agent.wait_until_forwarding();
+        let resolve_peer = || std::net::ToSocketAddrs::to_socket_addrs("one:7").map(Vec::from_iter);
+        assert_eq!(resolve_peer().unwrap(), [std::net::SocketAddr::from(([10, 10, 0, 1], 7))]);
+        let generation = agent.get_status()["generation"].as_u64().unwrap();
+        agent.wait_for_status(|it| it["persisted_generation"].as_u64() >= Some(generation));
+        agent.kill();
+        run_script("nft 'add table ip outage { chain output { type filter hook output priority 0; tcp dport 7100 reject; }; }'");
+        agent.restart();
+        agent.wait_for_status(|_| true);
+        for _ in 0..3 {
+            resolve_peer().unwrap_err();
+        }
+        run_script("nft delete table ip outage");
+        agent.wait_until_forwarding();
+    });
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn an_agent_that_is_the_only_nameserver_resolves_a_proxy_with_a_single_label() {
+    let mut testbed = crate::tun_support::Testbed::start();
+    let public_ip: std::net::Ipv4Addr = crate::PUBLIC_IP.parse().unwrap();
+    crate::exclusions::start_dns_server("192.0.2.53", public_ip.octets());
+    let proxy = std::net::TcpListener::bind((public_ip, 7200)).unwrap();
+    proxy.set_nonblocking(true).unwrap();
+    testbed.add_machine().run(|| {
+        let _agent = start_only_nameserver(&testbed, "dock", &["--control-proxy=hub:7200"]);
+        wait_until(|| proxy.accept(), Result::is_ok).unwrap();
+    });
+}
+
+/// Starts an agent that is the only nameserver of the current namespace.
+fn start_only_nameserver(
+    testbed: &crate::tun_support::Testbed,
+    name: &str,
+    options: &[&str],
+) -> crate::support::Agent {
+    crate::exclusions::bind_etc_files(testbed, "nameserver 127.0.0.1\n", "");
+    let token = testbed.cluster.create_token("node");
+    let dns_options = ["--dns=127.0.0.1:53", "--dns-upstream=192.0.2.53:53"];
+    let options =
+        [&dns_options[..], options, &["--listen", "0.0.0.0:0", "--token", &token, "--tun"]];
+    testbed.cluster.spawn_agent(name, &options.concat())
+}

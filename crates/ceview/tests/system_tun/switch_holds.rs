@@ -134,6 +134,17 @@ fn a_reboot_with_a_full_disk_opens_no_range_that_a_program_has_used() {
 #[test]
 #[ignore = "needs root, iproute2 and nftables"]
 fn a_connected_udp_socket_reaches_the_replacement_of_its_peer_during_a_renumber() {
+    replace_peer_of_udp_socket(false);
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn a_connected_udp_socket_reaches_a_replacement_that_its_node_learns_from_a_snapshot() {
+    replace_peer_of_udp_socket(true);
+}
+
+/// With `is_cut_off`, the socket's node is paused during the replacement, and then resyncs.
+fn replace_peer_of_udp_socket(is_cut_off: bool) {
     use std::net::UdpSocket;
     let (mut testbed, client, mut server) = crate::start_pair();
     let bind_service = |namespace: &crate::Namespace| {
@@ -152,6 +163,11 @@ fn a_connected_udp_socket_reaches_the_replacement_of_its_peer_during_a_renumber(
     testbed.run_json("renumber 100.64.0.0/10 --manual-retire --wait enforced");
     wait_for_delivery(&service);
 
+    if is_cut_off {
+        crate::support::send_signal(client.agent.get_pid(), rustix::process::Signal::STOP);
+        crate::wait_until(|| testbed.cluster.get_node("client"), |it| it["state"] == "offline");
+        testbed.cluster.run_ok(&["node", "confirm-down", "client"]);
+    }
     let token = testbed.run_json("token create --replace server")["token"].take();
     server.agent.kill();
     std::fs::remove_dir_all(&server.agent.data_directory).unwrap();
@@ -159,5 +175,6 @@ fn a_connected_udp_socket_reaches_the_replacement_of_its_peer_during_a_renumber(
     let options = ["--listen", "0.0.0.0:0", "--token", token.as_str().unwrap(), "--tun"];
     let replacement = namespace.run(|| testbed.cluster.spawn_agent("server", &options));
     replacement.wait_until_forwarding();
+    crate::support::send_signal(client.agent.get_pid(), rustix::process::Signal::CONT);
     wait_for_delivery(&bind_service(&namespace));
 }

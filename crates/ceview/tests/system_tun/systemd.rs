@@ -1,7 +1,12 @@
 //! The package and its unit under a real systemd, which is the first process of new namespaces.
 
+use std::io::{Read, Write};
+use std::net::{Shutdown, SocketAddr, TcpStream};
 use std::path::PathBuf;
 use std::process::{Child, Command, Output};
+use std::time::Duration;
+
+use socket2::{Domain, Socket, Type};
 
 use crate::app_support::assert_streams_survive;
 use crate::devices::start_server;
@@ -103,11 +108,8 @@ impl Drop for Systemd {
     }
 }
 
-#[test]
-#[ignore = "needs root, systemd, dpkg-dev, cgroup2, overlayfs and nftables"]
-fn package_upgrade_reloads_the_unit_and_keeps_its_connections() {
-    let mut testbed = Testbed::start();
-    let server = start_server(&mut testbed);
+/// Starts the packaged agent, with `options`, on a new machine.
+fn start_unit(testbed: &mut Testbed, options: &str) -> (Namespace, Systemd) {
     let (machine, directory) = (testbed.add_machine(), testbed.cluster.get_path("package"));
     let mut command =
         Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../packaging/build-deb"));
@@ -118,10 +120,47 @@ fn package_upgrade_reloads_the_unit_and_keeps_its_connections() {
     assert!(command.output().unwrap().status.success());
     let systemd = Systemd::start(&machine, directory);
     systemd.run_script(&format!(
-        "printf 'CEVIEW_NAME=client\\nCEVIEW_AGENT_OPTIONS=--tun\\nCEVIEW_TOKEN={}\\n' > /etc/ceview/agent.env
+        "printf 'CEVIEW_NAME=client\\nCEVIEW_AGENT_OPTIONS={options}\\nCEVIEW_TOKEN={}\\n' > /etc/ceview/agent.env
          systemctl start ceview-agent",
         testbed.cluster.create_token("node")
     ));
+    (machine, systemd)
+}
+
+/// A shutdown stops both units in one transaction.
+#[test]
+#[ignore = "needs root, systemd, dpkg-dev, cgroup2, overlayfs and nftables"]
+fn shutdown_waits_for_the_reader_of_a_complete_stream() {
+    const LENGTH: usize = 200_000;
+    let mut testbed = Testbed::start();
+    let server = start_server(&mut testbed);
+    let options = format!("--forward=tcp:8000={}:7", server.get_address());
+    let (machine, systemd) = start_unit(&mut testbed, &options);
+    drop(wait_for_echo(&machine, "127.0.0.1:8000"));
+    let mut stream = machine.run(|| {
+        let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        socket.set_recv_buffer_size(4096).unwrap();
+        socket.connect(&SocketAddr::from(([127, 0, 0, 1], 8000)).into()).unwrap();
+        TcpStream::from(socket)
+    });
+    stream.write_all(&[7; LENGTH]).unwrap();
+    stream.shutdown(Shutdown::Write).unwrap();
+    systemd.run_script("systemctl stop --no-block ceview-agent ceview-deliver-streams");
+    let get_state = || systemd.run_script("systemctl is-active ceview-deliver-streams || true");
+    wait_until(get_state, |state| state != "active\n");
+    assert_eq!(systemd.get_property("ActiveState"), "inactive");
+    std::thread::sleep(Duration::from_secs(2));
+    assert_eq!(get_state(), "deactivating\n");
+    assert_eq!(stream.read_to_end(&mut Vec::new()).unwrap(), LENGTH);
+    wait_until(get_state, |state| state == "inactive\n");
+}
+
+#[test]
+#[ignore = "needs root, systemd, dpkg-dev, cgroup2, overlayfs and nftables"]
+fn package_upgrade_reloads_the_unit_and_keeps_its_connections() {
+    let mut testbed = Testbed::start();
+    let server = start_server(&mut testbed);
+    let (machine, systemd) = start_unit(&mut testbed, "--tun");
     let stream = wait_for_echo(&machine, &format!("{}:7", server.get_address()));
     let main_pid = systemd.get_property("MainPID");
     assert_streams_survive(&[&stream], || {

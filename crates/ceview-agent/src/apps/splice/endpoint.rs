@@ -212,7 +212,7 @@ impl LocalStream {
     }
 
     /// A FIN counts as data. The result stays the same after a failure.
-    fn has_unacknowledged_data(&self) -> bool {
+    pub fn has_unacknowledged_data(&self) -> bool {
         let (descriptor, mut byte_count): (_, libc::c_int) = (self.stream.as_raw_fd(), 0);
         // SAFETY: the descriptor is open, and this request writes one `c_int`.
         let status = unsafe { libc::ioctl(descriptor, libc::TIOCOUTQ, &raw mut byte_count) };

@@ -13,9 +13,11 @@ use std::process::{Child, Command, Stdio};
 use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
+use futures::FutureExt;
 use futures::future::join_all;
 use rustix::io::{FdFlags, fcntl_setfd};
 use serde::{Deserialize, Serialize};
+use tokio::signal::unix::{SignalKind, signal};
 
 use super::endpoint::{FinState, LocalStream};
 use super::finish::LATE_INPUT_REASON;
@@ -51,12 +53,30 @@ impl UndeliveredStream {
         Ok(Self { socket, state: StreamState { bytes: output.into_bytes(), fin, has_lost_input } })
     }
 
-    /// Waits for as long as the reader's socket exists.
+    /// Waits for as long as the reader's socket exists. SIGKILL cannot be logged, so the SIGTERM before it is.
     async fn deliver(self) -> io::Result<()> {
         let StreamState { bytes, fin, has_lost_input } = self.state;
+        let reader = self.socket.peer_addr().ok().map(tracing::field::display);
+        let mut terminations = signal(SignalKind::terminate())?;
         let local = LocalStream::from_parts(self.socket, fin)?;
         let (mut output, has_lost_input) = (Backlog::from(bytes), AtomicBool::new(has_lost_input));
-        deliver_output(&local, &mut output, true, &has_lost_input).await;
+        let log_terminations = async {
+            while terminations.recv().await.is_some() {
+                tracing::warn!(
+                    reader,
+                    "received SIGTERM; the end of a stream is lost unless its reader takes it before SIGKILL"
+                );
+            }
+        };
+        tokio::select! {
+            biased;
+            () = deliver_output(&local, &mut output, true, &has_lost_input) => {}
+            () = log_terminations.then(|()| std::future::pending()) => {}
+        }
+        if !output.is_empty() || local.has_unacknowledged_data() {
+            let reason = "its connection ended before the reader took it";
+            tracing::warn!(reader, %reason, "the end of a stream is lost");
+        }
         if local.has_input_beyond(0) {
             tracing::warn!(reason = %LATE_INPUT_REASON, "the end of a stream is lost");
         }
