@@ -125,14 +125,12 @@ impl Directory for Server {
                 return result;
             }
             // Another server's answer for a known node would send a program's traffic outside the mesh.
-            let may_be_own_query =
-                !self.has_seen_own_query.load(Ordering::Relaxed) && is_resolving_host(&name);
-            let is_node = self.node.read_node(move |node| has_node_named(node, &name)).await;
-            return if may_be_own_query || is_node == Some(false) {
-                Err(ResponseCode::NXDomain)
-            } else {
-                result
-            };
+            let host = name.clone();
+            let is_node = self.node.read_node(move |node| has_node_named(node, &host)).await;
+            if is_node == Some(false) || self.may_block_own_lookup(&name, limit).await {
+                return Err(ResponseCode::NXDomain);
+            }
+            return result;
         }
         let timed_out_at = *self.timed_out_at.lock();
         let mut limit = None;
@@ -228,6 +226,18 @@ impl Server {
         };
         let (timed_out_at, has_seen_own_query, successor, pending_queries) = Default::default();
         Self { node, upstreams, timed_out_at, has_seen_own_query, successor, pending_queries }
+    }
+
+    /// Returns whether a lookup of `name` by this process may wait for another client's query. One that
+    /// reaches this server directly, or not at all, has been seen or has ended within `delay`.
+    async fn may_block_own_lookup(&self, name: &str, delay: std::time::Duration) -> bool {
+        let is_unseen =
+            || !self.has_seen_own_query.load(Ordering::Relaxed) && is_resolving_host(name);
+        if !is_unseen() {
+            return false;
+        }
+        tokio::time::sleep(delay).await;
+        is_unseen()
     }
 
     async fn answer_query(
