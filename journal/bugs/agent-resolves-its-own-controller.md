@@ -19,12 +19,13 @@ A query that reaches the agent through a caching resolver is not recognized.
 
 ## Proxies, and a restart without a controller
 
-A model tester found two more faults.
+A model tester found three more faults.
 
 | symptom | cause | fix | test |
 |---|---|---|---|
 | After a restart, the agent never connected through `HTTPS_PROXY` or `--control-proxy` with a single label | Only the controllers' names counted as the agent's own lookups | The server asks the process's resolver which names it is looking up | `an_agent_that_is_the_only_nameserver_resolves_a_proxy_with_a_single_label` |
 | Without a lease, other programs got the controller's underlay address for a peer with its host name | Every failure of the lookup counted as no node | A name in the stored view fails with `SERVFAIL` | `a_peer_with_the_controllers_host_name_gets_no_underlay_address_without_a_lease` |
+| Behind a stub resolver, or with `options use-vc`, the agent dialed that peer's mesh address and stayed offline | The server cannot recognize such a query | The server tells the process's resolver its answers. A lookup omits them, and the dial uses the previous address | `a_peer_with_the_controllers_host_name_hides_no_controller_from_a_lookup_over_tcp` |
 
 **What remains.** If the server has never seen a query from its own socket, the agent's lookups may pass a caching resolver. While the agent looks the name up, the
-server then still forwards it for every client. `SERVFAIL` would keep the node from its controller for good.
+server then still forwards it for every client. `SERVFAIL` would keep the node from its controller for good. With a lease, such an agent does not learn a new address of the controller.

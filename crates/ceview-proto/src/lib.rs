@@ -49,7 +49,8 @@ pub use record_stream::RecordStream;
 pub use record_stream::fuzz;
 pub use relay_tls::{MAX_UNSENT_BYTES, MeasuredStream, RelayAcceptor, RelayStream, SEGMENT_PROBE};
 pub use resolver::{
-    is_resolving_host, resolve_host, resolve_host_with_fallback, resolve_or_use_cache,
+    ignore_mesh_address, is_resolving_host, resolve_host, resolve_host_with_fallback,
+    resolve_or_use_cache,
 };
 pub use scrape::{METRICS_CONTENT_TYPE, answer_scrape};
 pub use secret_file::{

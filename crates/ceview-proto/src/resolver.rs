@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,6 +23,8 @@ struct Entry {
     addresses: Option<Vec<SocketAddr>>,
     /// The lookup in progress, which all callers share.
     lookup: Option<watch::Receiver<Option<Answer>>>,
+    /// From [`ignore_mesh_address`].
+    mesh_addresses: Vec<IpAddr>,
 }
 
 static ENTRIES: Mutex<BTreeMap<String, Entry>> = Mutex::new(BTreeMap::new());
@@ -38,7 +40,9 @@ pub async fn resolve_host_with_fallback(
     fallback: fn(&str) -> Option<Vec<SocketAddr>>,
 ) -> io::Result<Vec<SocketAddr>> {
     let look_up = move |name: &str| {
-        name.to_socket_addrs().map(Vec::from_iter).or_else(|error| fallback(name).ok_or(error))
+        let result =
+            name.to_socket_addrs().and_then(|it| remove_mesh_addresses(name, it.collect()));
+        result.or_else(|error| fallback(name).ok_or(error))
     };
     match host_and_port.parse() {
         Ok(address) => Ok(vec![address]),
@@ -60,10 +64,35 @@ pub async fn resolve_or_use_cache(
 
 /// Returns whether a lookup of `host`, with any port, is in progress in this process.
 pub fn is_resolving_host(host: &str) -> bool {
-    ENTRIES.lock().iter().any(|(name, entry)| {
-        let name = name.rsplit_once(':').map(|(name, _)| name.trim_end_matches('.'));
-        entry.lookup.is_some() && name.is_some_and(|name| name.eq_ignore_ascii_case(host))
-    })
+    ENTRIES.lock().iter().any(|(name, entry)| entry.lookup.is_some() && has_host(name, host))
+}
+
+/// Records that this process's DNS server answers `host` with a node's `address`. If this process has looked
+/// `host` up, it means a host outside the mesh, so its lookups omit that address from now on.
+pub fn ignore_mesh_address(host: &str, address: IpAddr) {
+    for (name, entry) in ENTRIES.lock().iter_mut() {
+        if has_host(name, host) && !entry.mesh_addresses.contains(&address) {
+            entry.mesh_addresses.push(address);
+        }
+    }
+}
+
+fn has_host(host_and_port: &str, host: &str) -> bool {
+    let name = host_and_port.rsplit_once(':').map(|(name, _)| name.trim_end_matches('.'));
+    name.is_some_and(|name| name.eq_ignore_ascii_case(host))
+}
+
+fn remove_mesh_addresses(
+    name: &str,
+    mut addresses: Vec<SocketAddr>,
+) -> io::Result<Vec<SocketAddr>> {
+    if let Some(entry) = ENTRIES.lock().get(name) {
+        addresses.retain(|address| !entry.mesh_addresses.contains(&address.ip()));
+    }
+    match addresses.is_empty() {
+        true => Err(io::Error::other("the name resolves only to the node of the same name")),
+        false => Ok(addresses),
+    }
 }
 
 /// Waits for the lookup of `name` that is in progress, or starts one that calls `look_up`.
@@ -80,8 +109,8 @@ async fn run_lookup(
                 let answer = look_up(&name).map_err(Arc::new);
                 let mut entries = ENTRIES.lock();
                 let entry = entries.entry(name).or_default();
-                let addresses = answer.clone().ok().or(entry.addresses.take());
-                *entry = Entry { addresses, lookup: None };
+                entry.addresses = answer.clone().ok().or(entry.addresses.take());
+                entry.lookup = None;
                 sender.send_replace(Some(answer));
             })?;
             lookup.insert(receiver).clone()

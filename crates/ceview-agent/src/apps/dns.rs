@@ -13,7 +13,7 @@ use std::time::Instant;
 
 use ceview_model::control::PeerTarget;
 use ceview_node::Node;
-use ceview_proto::{UdpListener, is_resolving_host, to_canonical_address};
+use ceview_proto::{UdpListener, ignore_mesh_address, is_resolving_host, to_canonical_address};
 use hickory_proto::op::{Edns, Message, MessageType, Metadata, OpCode, Query, ResponseCode};
 use hickory_proto::rr::rdata::PTR;
 use hickory_proto::rr::{DNSClass, Name, RData, Record, RecordType};
@@ -106,9 +106,21 @@ pub(super) struct Server {
 }
 
 impl Directory for Server {
+    async fn find_address(&self, name: SmolStr) -> Result<Ipv4Addr, ResponseCode> {
+        // The answer can reach the agent's own lookup through a caching resolver.
+        let result = self.resolve_node(name.clone()).await;
+        result.inspect(|&address| ignore_mesh_address(&name, address.into()))
+    }
+
+    async fn find_name(&self, address: Ipv4Addr) -> Result<SmolStr, ResponseCode> {
+        self.node.find_name(address).await
+    }
+}
+
+impl Server {
     /// A search domain makes each short name of a LAN host a lookup in the mesh. So once one has timed
     /// out, the next ones wait only for a round trip, until a controller has answered again.
-    async fn find_address(&self, name: SmolStr) -> Result<Ipv4Addr, ResponseCode> {
+    async fn resolve_node(&self, name: SmolStr) -> Result<Ipv4Addr, ResponseCode> {
         // The agent's own lookup of a controller can arrive through a caching resolver, and must not wait
         // for that controller.
         let host = name.clone();
@@ -150,10 +162,6 @@ impl Directory for Server {
             *self.timed_out_at.lock() = (result == Err(Refusal::PeeringTimeout)).then(Instant::now);
         }
         result.map_err(convert_refusal)
-    }
-
-    async fn find_name(&self, address: Ipv4Addr) -> Result<SmolStr, ResponseCode> {
-        self.node.find_name(address).await
     }
 }
 

@@ -233,6 +233,33 @@ fn an_agent_that_is_the_only_nameserver_resolves_a_proxy_with_a_single_label() {
     });
 }
 
+/// The agent's server cannot tell a query over TCP from that of another program, nor one from a cache.
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn a_peer_with_the_controllers_host_name_hides_no_controller_from_a_lookup_over_tcp() {
+    let mut testbed = crate::tun_support::Testbed::start_with_options(&["--node-address=one:7100"]);
+    let public_ip: std::net::Ipv4Addr = crate::PUBLIC_IP.parse().unwrap();
+    crate::exclusions::start_dns_server("192.0.2.53", public_ip.octets());
+    let (peer_namespace, namespace) = (testbed.add_machine(), testbed.add_machine());
+    let peer = peer_namespace.run(|| start_only_nameserver(&testbed, "one", &[]));
+    peer.wait_until_forwarding();
+    namespace.run(|| {
+        let agent = start_only_nameserver(&testbed, "dock", &[]);
+        let mut count = agent.wait_until_forwarding()["control"]["connection_count"].take();
+        std::fs::write(
+            testbed.cluster.get_path("resolv.conf"),
+            "nameserver 127.0.0.1\noptions use-vc\n",
+        )
+        .unwrap();
+        // The first dial can still use the previous answer.
+        for _ in 0..2 {
+            run_script(&format!("ss --kill --tcp dst {public_ip} >/dev/null"));
+            let mut status = agent.wait_for_status(|it| it["control"]["connection_count"] != count);
+            count = status["control"]["connection_count"].take();
+        }
+    });
+}
+
 /// Starts an agent that is the only nameserver of the current namespace.
 fn start_only_nameserver(
     testbed: &crate::tun_support::Testbed,
