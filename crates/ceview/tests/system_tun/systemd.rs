@@ -145,6 +145,13 @@ fn shutdown_waits_for_the_reader_of_a_complete_stream() {
     });
     stream.write_all(&[7; LENGTH]).unwrap();
     stream.shutdown(Shutdown::Write).unwrap();
+    // The server's socket closes once the agent has acknowledged the whole echo.
+    stream.peek(&mut [0]).unwrap();
+    let list_sockets = || Command::new("ss").args(["-Htn", "sport = :7"]).output().unwrap();
+    wait_until(
+        || server.namespace.run(list_sockets),
+        |it| it.status.success() && it.stdout.is_empty(),
+    );
     systemd.run_script("systemctl stop --no-block ceview-agent ceview-deliver-streams");
     let get_state = || systemd.run_script("systemctl is-active ceview-deliver-streams || true");
     wait_until(get_state, |state| state != "active\n");
