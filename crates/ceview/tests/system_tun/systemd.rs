@@ -127,6 +127,22 @@ fn start_unit(testbed: &mut Testbed, options: &str) -> (Namespace, Systemd) {
     (machine, systemd)
 }
 
+#[test]
+#[ignore = "needs root, systemd, dpkg-dev, cgroup2, overlayfs and nftables"]
+fn restart_replaces_an_agent_that_hangs_after_a_reload() {
+    let mut testbed = Testbed::start();
+    let server = start_server(&mut testbed);
+    let (machine, systemd) = start_unit(&mut testbed, "--tun");
+    systemd.run_script(
+        r"printf '[Service]\nTimeoutStopSec=5s\n' > /run/units/ceview-agent.service.d/stop.conf
+          systemctl daemon-reload; systemctl reload ceview-agent",
+    );
+    let pid = systemd.get_agent_pid();
+    systemd.run_script(&format!("kill -STOP {pid}; systemctl restart ceview-agent || true"));
+    wait_until(|| systemd.try_script(&format!("kill -0 {pid}")), |it| !it.status.success());
+    wait_for_echo(&machine, &format!("{}:7", server.get_address()));
+}
+
 /// A shutdown stops both units in one transaction.
 #[test]
 #[ignore = "needs root, systemd, dpkg-dev, cgroup2, overlayfs and nftables"]

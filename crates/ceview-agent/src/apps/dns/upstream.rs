@@ -7,9 +7,11 @@ use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
-use futures::future::select_ok;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpStream, UdpSocket};
+use tokio::time::timeout;
 
 use crate::apps::arguments::Transport;
 use crate::apps::server::receive_datagram;
@@ -18,6 +20,8 @@ use crate::descriptors::reserve_descriptor;
 const DNS_PORT: u16 = 53;
 /// Shorter than the 5 s after which a C library gives a nameserver up.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a server is asked alone.
+const MAX_SERVER_DELAY: Duration = Duration::from_secs(1);
 
 /// Where the queries for other domains go.
 pub enum Upstreams {
@@ -38,12 +42,26 @@ impl Upstreams {
                 select_other_servers(&std::fs::read("/etc/resolv.conf").ok()?, listen.ip())
             }
         };
-        let mut exchanges = (servers.into_iter())
-            .map(|server| Box::pin(exchange_query(server, query, transport)))
-            .peekable();
-        exchanges.peek()?;
-        let result = tokio::time::timeout(RESPONSE_TIMEOUT, select_ok(exchanges)).await;
-        Some(result.ok()?.ok()?.0)
+        let exchange = |server| exchange_query(server, query, transport);
+        timeout(RESPONSE_TIMEOUT, ask_in_order(servers, exchange)).await.ok()?
+    }
+}
+
+/// Asks each of `servers` once those before it have failed or are slow, because only the first may know a
+/// private name. Returns the first response.
+async fn ask_in_order<F: Future<Output = io::Result<Vec<u8>>>>(
+    servers: Vec<SocketAddr>,
+    exchange: impl Fn(SocketAddr) -> F,
+) -> Option<Vec<u8>> {
+    let delay = MAX_SERVER_DELAY.min(RESPONSE_TIMEOUT / servers.len().max(1) as u32);
+    let (mut servers, mut exchanges) = (servers.into_iter(), FuturesUnordered::new());
+    loop {
+        exchanges.extend(servers.next().map(&exchange));
+        match timeout(delay, exchanges.next()).await {
+            Ok(Some(Ok(response))) => return Some(response),
+            Ok(None) => return None,
+            Ok(Some(Err(_))) | Err(_) => {}
+        }
     }
 }
 
@@ -96,6 +114,30 @@ async fn exchange_query(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_later_server_answers_only_after_a_failure_or_a_second_of_silence() {
+        // Each server has a delay in milliseconds, and answers with its index or fails.
+        for (servers, expected_index, expected_ms) in [
+            (&[(30, true), (1, true)][..], Some(0), 30),
+            (&[(30, false), (1, true)], Some(1), 31),
+            (&[(9000, true), (9000, true), (1, true)], Some(2), 2001),
+            (&[(1200, true), (1, false)], Some(0), 1200),
+            (&[(1, false), (1, false)], None, 2),
+            (&[], None, 0),
+        ] {
+            let addresses = (0..servers.len() as u16).map(|port| ([127, 0, 0, 1], port).into());
+            let exchange = |address: SocketAddr| async move {
+                let (delay_ms, has_answer) = servers[usize::from(address.port())];
+                tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+                has_answer.then(|| vec![address.port() as u8]).ok_or(io::ErrorKind::Other.into())
+            };
+            let started_at = tokio::time::Instant::now();
+            let index = ask_in_order(addresses.collect(), exchange).await.map(|it| it[0]);
+            let actual = (index, started_at.elapsed().as_millis());
+            assert_eq!(actual, (expected_index, expected_ms), "servers={servers:?}");
+        }
+    }
 
     #[test]
     fn the_other_nameservers_count_only_if_the_agent_is_one() {
