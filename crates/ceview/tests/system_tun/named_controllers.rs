@@ -251,6 +251,8 @@ fn a_peer_with_the_controllers_host_name_hides_no_controller_from_a_lookup_over_
             "nameserver 127.0.0.1\noptions use-vc\n",
         )
         .unwrap();
+        let addresses = std::net::ToSocketAddrs::to_socket_addrs("one:7").map(Vec::from_iter);
+        assert_eq!(addresses.unwrap(), [std::net::SocketAddr::from(([10, 10, 0, 1], 7))]);
         // The first dial can still use the previous answer.
         for _ in 0..2 {
             run_script(&format!("ss --kill --tcp dst {public_ip} >/dev/null"));
