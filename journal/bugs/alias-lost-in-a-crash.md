@@ -15,3 +15,7 @@ At first each alias waited up to 5 s for the disk, and a model tester measured t
 taken 1.5 s, no alias waits for it. The same script measures 1.55 s for the first peer and 0.03 s for the second. The test is `a_hung_disk_delays_only_the_first_new_alias`, which failed before the fix.
 
 A gateway without a working disk or a standby can either stop its clients' new contacts, or assign aliases that a crash loses. It does the latter, which is a known issue.
+
+No design avoids both. The successor's inputs are the same whichever addresses the client has resolved since the last write. A range can have more addresses than there are aliases, so
+some alias is the answer for two addresses, and the successor cannot know which one the client means. Aliases that are reserved on disk in advance would only move the limit: the gateway
+has to stop the client when they are used up. After a crash they would also lead nowhere, whereas today the successor derives the alias of each peer that has no collision. That was not built.

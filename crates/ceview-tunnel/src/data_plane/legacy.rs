@@ -11,6 +11,7 @@ use ceview_model::{
 };
 
 use super::fallbacks::Fallbacks;
+use super::legacy_notices::LegacyNotices;
 use super::{Context, DataPlane, PeerState};
 use crate::filter::{Direction, FilterContext};
 use crate::packet::{Packet, Payload, Segment, SegmentKind, build_rejection, write_reset};
@@ -23,6 +24,7 @@ pub(super) struct LegacyPath {
     /// The inbound packets that wait for the record of their source.
     waiting: HashMap<Ipv4Addr, PacketQueue>,
     pub fallbacks: Fallbacks,
+    pub notices: LegacyNotices,
 }
 
 /// Sends an IP packet on the path that the `local` state and that of the peer select. Returns false
@@ -93,6 +95,9 @@ impl DataPlane {
         if !local.is_on_old_mesh() || !view.local.addresses.contains(packet.destination) {
             return Err(DropReason::IngressDenied);
         }
+        if self.receive_legacy_notice(context, &packet, bytes) {
+            return Ok(());
+        }
         if self.observe_packet(context, Direction::Inbound, &packet) {
             context.output.append_packet(bytes);
             return Ok(());
@@ -108,6 +113,7 @@ impl DataPlane {
         if !local.accepts_legacy_packets(peer.record.legacy) {
             return Err(DropReason::IngressDenied);
         }
+        self.send_legacy_notice(context, &peer.record);
         if self.reset_denied_connection(context, Some(&peer.record), &packet, bytes) {
             return Err(DropReason::IngressDenied);
         }

@@ -12,6 +12,7 @@ mod handshakes;
 mod inbound;
 mod initiator_queries;
 mod legacy;
+mod legacy_notices;
 mod old_flows;
 mod outbound;
 mod refresh;

@@ -223,6 +223,7 @@ impl DataPlane {
         expires_at: Instant,
     ) -> Result<(), Failure> {
         let legacy_state = self.get_legacy_state(context.view);
+        let has_legacy_notice = self.has_legacy_notice(context.view, peer_id);
         let (view, now, shared) = (context.view, context.now, &mut self.shared);
         let peer =
             view.peers.get(&peer_id).ok_or(Failure::Refused(RefusalReason::DeniedByPolicy))?;
@@ -236,7 +237,7 @@ impl DataPlane {
             return Err(Failure::Refused(RefusalReason::PeerCutOff));
         }
         let state = self.peers.entry(peer_id).or_insert_with(|| PeerState::new(shared));
-        if state.tunnel.is_refused(context) {
+        if has_legacy_notice || state.tunnel.is_refused(context) {
             state.filter.tracker.postpone_expiry(now, packet);
             // A peer can learn a fence just before this process gets a newer lease, so an open
             // connection retransmits instead of being reset.

@@ -48,6 +48,7 @@ impl DataPlane {
             .collect();
         let previous_local = change.previous_records.get(&view.local.id).and_then(Option::as_ref);
 
+        self.expire_legacy_notices(view, now);
         // The same update can retire the local key of the only session that a cut-off peer has.
         for (peer_id, peer) in edits.iter().filter_map(|edit| view.peers.get_key_value(&edit.id)) {
             if peer.record.is_cut_off
@@ -55,6 +56,7 @@ impl DataPlane {
             {
                 let shared = &mut self.shared;
                 state.tunnel.close_with_notice(&mut TunnelContext { node: context, shared, peer });
+                self.send_legacy_notice(context, &peer.record);
             }
         }
 

@@ -110,6 +110,11 @@ pub(crate) struct Quote {
 }
 
 impl Packet {
+    /// Returns what follows the IP header. `self` was parsed from `bytes`.
+    pub fn get_body<'a>(&self, bytes: &'a [u8]) -> &'a [u8] {
+        &bytes[self.header_length..self.length]
+    }
+
     /// Returns the destination of the packet that an ICMP error quotes. `self` was parsed from `bytes`.
     pub fn find_quoted_destination(&self, bytes: &[u8]) -> Option<Ipv4Addr> {
         let Payload::IcmpError(_) = self.payload else { return None };

@@ -192,16 +192,50 @@ fn cut_off_machine_keeps_the_old_mesh_until_the_retirement() {
     }
 }
 
-/// A known issue: the notice needs a tunnel, and a cut-off does not close the old mesh.
-#[test]
-#[should_panic(expected = "no notice arrives")]
-fn cut_off_node_is_told_by_a_peer_on_the_old_mesh() {
+/// Returns a filtering pair with a flow, of which the server has cut off the client, and the server's notice.
+fn cut_off_client() -> (Network, Vec<u8>, Vec<u8>) {
     let mut network =
         create_network(&[build_rule(0, 1, UDP, Some(22))], LegacyState::Filtering, true);
+    let request = build_udp(get_client(), get_server(), b"request");
+    assert_eq!(transfer_packet(&mut network, 0, &request), Delivery::Legacy);
     network.apply(1, vec![Operation::SetCutOff(NodeId(0), true)]);
-    transfer_packet(&mut network, 0, &build_udp(get_client(), get_server(), b"request"));
-    network.run_for(seconds(3));
+    let [notice] = std::mem::take(&mut network[1].legacy_outbox).try_into().expect("one notice");
+    (network, request, notice)
+}
+
+#[test]
+fn cut_off_node_is_told_by_a_peer_on_the_old_mesh() {
+    let (mut network, request, lost_notice) = cut_off_client();
+    network.run_for(seconds(1));
+    for _ in 0..3 {
+        assert_eq!(transfer_packet(&mut network, 0, &request), Delivery::Legacy);
+    }
+    assert_eq!(network[1].legacy_outbox, std::slice::from_ref(&lost_notice));
+    assert!(!is_accepted(&mut network, 0, &lost_notice));
     assert!(network[0].events.contains(&Event::CutOffNotice(NodeId(1))), "no notice arrives");
+    assert_eq!(transfer_packet(&mut network, 0, &request), Delivery::Denied);
+
+    // The view of a node that has resynced is newer than each notice.
+    network.apply(0, Vec::new());
+    network[0].events.clear();
+    is_accepted(&mut network, 0, &lost_notice);
+    assert!(!network[0].events.contains(&Event::CutOffNotice(NodeId(1))));
+    assert_eq!(transfer_packet(&mut network, 0, &request), Delivery::Legacy);
+}
+
+#[test]
+fn notice_from_the_old_mesh_ends_with_its_retirement() {
+    let (mut network, request, _) = cut_off_client();
+    (0..10).for_each(|_| network.apply(1, Vec::new()));
+    network.run_for(seconds(1));
+    transfer_packet(&mut network, 0, &request);
+    let notice = network[1].legacy_outbox.pop().unwrap();
+    is_accepted(&mut network, 0, &notice);
+    assert_eq!(transfer_packet(&mut network, 0, &request), Delivery::Denied);
+    network.apply(1, vec![Operation::SetCutOff(NodeId(0), false)]);
+    set_state(&mut network, BOTH, LegacyState::Retired);
+    is_accepted(&mut network, 0, &notice);
+    assert_eq!(transfer_packet(&mut network, 0, &request), Delivery::Tunnel);
 }
 
 /// A known issue: only a pair without a session uses the old mesh.

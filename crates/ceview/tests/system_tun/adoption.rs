@@ -540,6 +540,34 @@ fn the_first_start_opens_no_port_that_a_device_chain_a_route_lookup_or_a_group_d
 }
 
 #[test]
+#[ignore = "needs root, iproute2, nftables, wireguard-go and wireguard-tools"]
+fn the_first_start_opens_no_port_that_a_tc_filter_denies() {
+    let OldMesh { machines: [_hub, north, south], testbed, sites: _sites } = &start_old_mesh();
+    // The classic BPF program returns `TC_ACT_SHOT`.
+    let filter = "pref 7 bpf da bytecode '1,6 0 0 2'";
+    north.run(&format!(
+        "tc qdisc add dev $WG clsact && tc qdisc add dev $WG root handle 1: htb &&
+         tc class add dev $WG parent 1: classid 1:1 htb rate 1gbit &&
+         tc filter add dev $WG parent 1: pref 1 protocol ip u32 match ip dport 7 0xffff flowid 1:1 &&
+         tc qdisc add dev lo clsact && tc filter add dev lo parent ffff:fff2 protocol arp {filter}"
+    ));
+    for parent in ["ffff:fff2", "ffff:fff3", "1:0", "1:1"] {
+        north.run(&format!("tc filter add dev $WG parent {parent} {filter}"));
+        let mut agent = north.spawn_agent(testbed, &[]);
+        assert_eq!(agent.wait_for_exit().code(), Some(1), "parent={parent}");
+        assert!(agent.read_log().contains(&format!("parent={parent} pref=7 kind=bpf")));
+        north.run(&format!("tc filter delete dev $WG parent {parent} pref 7"));
+    }
+    north.run("tc filter add dev $WG ingress pref 8 u32 match u8 0 0 action mirred egress redirect dev lo");
+    let mut agent = north.spawn_agent(testbed, &[]);
+    assert_eq!(agent.wait_for_exit().code(), Some(1));
+    assert!(agent.read_log().contains("pref=8 kind=u32"));
+    north.run("tc filter delete dev $WG ingress pref 8");
+    let _agent = north.start_agent(testbed, &[]);
+    south.connect(north, 7);
+}
+
+#[test]
 #[ignore = "needs root, iptables, nftables, wireguard-go and wireguard-tools"]
 fn the_first_start_refuses_each_expression_that_can_depend_on_the_interface() {
     let OldMesh { machines: [_hub, north, south], testbed, sites: _sites } = &start_old_mesh();
@@ -688,10 +716,8 @@ fn the_start_after_a_machine_was_taken_back_checks_its_firewall() {
     take_back_and_restart(false);
 }
 
-/// A known issue: see `journal/bugs/firewall-check-misses-rules.md`.
 #[test]
 #[ignore = "needs root, nftables, wireguard-go and wireguard-tools"]
-#[should_panic(expected = "the boot record remains")]
 fn a_machine_that_is_taken_back_after_a_reboot_checks_its_firewall() {
     take_back_and_restart(true);
 }
@@ -705,7 +731,12 @@ fn take_back_and_restart(has_rebooted: bool) {
     wait_until(|| record_path.exists(), |&exists| exists);
     agent.kill();
     if has_rebooted {
+        // Without the interface, `remove-tun` leaves the kernel and the disk as a reboot does.
         north.run("ip link delete ceview0");
+        north.namespace.run(|| testbed.cluster.run_ok(&["remove-tun"]));
+        assert!(record_path.exists());
+        let (program, directory) = (env!("CARGO_BIN_EXE_ceview"), &agent.data_directory);
+        north.run(&format!("{program} close-ranges --data-dir {directory:?}"));
     }
     north.namespace.run(|| testbed.cluster.run_ok(&["remove-tun"]));
     assert!(!record_path.exists(), "the boot record remains");

@@ -994,3 +994,47 @@ fn a_device_that_is_switched_off_is_not_live() {
     });
     assert_ne!(fixture.testbed.cluster.get_node("door")["state"], "live", "the device is live");
 }
+
+/// A known issue: see `journal/bugs/gateway-on-the-wrong-network.md`.
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+#[should_panic(expected = "the gateway selects no interface")]
+fn a_new_gateway_finds_its_lan_beside_an_unplugged_port() {
+    let fixture = Fixture::start();
+    let mut first = fixture.add_first_gateway(&[]);
+    let script =
+        format!("ip link add name eth1 up type veth peer name unplugged; {ADD_SECOND_ADDRESS}");
+    restart_without_lan_record(&fixture, &mut first, &script);
+    let status = first.agent.wait_for_status(|it| it["gateway"].is_object());
+    assert!(status["gateway"]["lan_error"].is_null(), "the gateway selects no interface");
+}
+
+/// A known issue: only a datagram of the client tells the gateway its next hop.
+#[test]
+#[ignore = "needs root, iproute2, nftables, wireguard-go, wg-quick and dig"]
+#[should_panic(expected = "the gateway sends to the former MAC address")]
+fn a_silent_client_is_reachable_after_its_next_hop_announces_another_mac_address() {
+    let fixture = Fixture::start();
+    let _first = fixture.add_first_gateway(&[]);
+    let scanner = fixture.add_scanner();
+    let receiver = scanner.namespace.run(|| UdpSocket::bind("0.0.0.0:9000")).unwrap();
+    let address = (fixture.get_echo_address("scanner").ip(), 9000);
+    let sender = fixture.server.namespace.run(|| UdpSocket::bind("0.0.0.0:0")).unwrap();
+    receiver.set_read_timeout(Some(MAX_GAP / 20)).unwrap();
+    let is_delivered = |payload: u8| {
+        let mut buffer = [0];
+        sender.send_to(&[payload], address).unwrap();
+        receiver.recv(&mut buffer).is_ok() && buffer == [payload]
+    };
+    wait_until(|| is_delivered(1), |&it| it);
+    // The client's host is its own next hop. It still sends ARP, and no keepalive.
+    scanner.namespace.run(|| {
+        run_script(
+            "nft 'add table ip host; add chain ip host out { type filter hook output priority 0; }
+                  add rule ip host out oifname eth0 drop'
+             echo 1 > /proc/sys/net/ipv4/conf/eth0/arp_notify
+             ip link set eth0 address 02:00:00:00:00:50",
+        )
+    });
+    assert!((0..20).any(|_| is_delivered(2)), "the gateway sends to the former MAC address");
+}

@@ -5,6 +5,7 @@
 
 use std::io::ErrorKind;
 use std::net::Ipv4Addr;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
@@ -19,6 +20,22 @@ use crate::data_file::write_data_file;
 use crate::log_limit::log_limited;
 
 const FILE_NAME: &str = "tun-interface";
+/// Has a link to each data directory whose old mesh [`close_ranges`] has closed in this boot.
+const RUNTIME_DIRECTORY: &str = "/run/ceview-close-ranges";
+
+/// Network namespaces share `/run`, and each can have an interface `name`.
+fn get_link_path(name: &str) -> std::io::Result<PathBuf> {
+    let namespace_id = std::fs::metadata("/proc/thread-self/ns/net")?.ino();
+    Ok(Path::new(RUNTIME_DIRECTORY).join(format!("{namespace_id}-{name}")))
+}
+
+/// Replaces the alias of [`BootRecord::label_interface`] while the interface `name` does not exist.
+fn link_data_directory(name: &str, data_directory: &Path) -> std::io::Result<()> {
+    let link_path = get_link_path(name)?;
+    std::fs::create_dir_all(RUNTIME_DIRECTORY)?;
+    let _ = std::fs::remove_file(&link_path);
+    std::os::unix::fs::symlink(std::path::absolute(data_directory)?, link_path)
+}
 
 /// The file that makes [`close_ranges`] act on a data directory.
 pub(crate) struct BootRecord {
@@ -41,13 +58,15 @@ impl BootRecord {
     /// Deletes the record that names the interface `name`, so that the next start is a first one.
     pub fn delete_for_interface(name: &str) {
         let link = list_links().into_iter().flatten().find(|it| it.name == name.as_bytes());
-        let directory =
-            link.map(|it| PathBuf::from(String::from_utf8_lossy(&it.alias).into_owned()));
+        let alias = link.map(|it| PathBuf::from(String::from_utf8_lossy(&it.alias).into_owned()));
+        let link_path = get_link_path(name).ok();
+        let directory = alias.or_else(|| std::fs::read_link(link_path.as_ref()?).ok());
         if let Some(record) = directory.filter(|it| it.is_absolute()).map(|it| Self::new(&it))
             && record.read_name().is_ok_and(|it| it.as_deref() == Some(name))
         {
             record.set_name(None);
         }
+        let _ = link_path.map(std::fs::remove_file);
     }
 
     pub fn read_name(&self) -> std::io::Result<Option<String>> {
@@ -108,7 +127,15 @@ pub fn close_ranges(data_directory: &Path) -> anyhow::Result<()> {
     let nodes = crate::store::read_nodes(data_directory)
         .with_context(|| format!("cannot read the node in {data_directory:?}"))?;
     let mut expected = Configuration::default();
-    for Configuration { routes, fallbacks, .. } in nodes.into_iter().map(plan_stored_node) {
+    for mut node in nodes {
+        // A part of the log still names most peers, and the ranges are in the header.
+        let _ = node.replay_log();
+        if node.checkpoint.as_ref().is_some_and(|it| it.view.local.legacy.is_on_old_mesh())
+            && let Err(error) = link_data_directory(&name, data_directory)
+        {
+            tracing::warn!(%error, "cannot write to {RUNTIME_DIRECTORY}, so remove-tun will keep {:?}", record.path);
+        }
+        let Configuration { routes, fallbacks, .. } = plan_stored_node(node);
         expected
             .routes
             .extend(routes.into_iter().filter(|&(_, target)| target == Target::Underlay));
@@ -120,9 +147,7 @@ pub fn close_ranges(data_directory: &Path) -> anyhow::Result<()> {
         .context("cannot close the mesh's ranges, which needs CAP_NET_ADMIN")
 }
 
-fn plan_stored_node(mut node: StoredNode) -> Configuration {
-    // A part of the log still names most peers, and the ranges are in the header.
-    let _ = node.replay_log();
+fn plan_stored_node(node: StoredNode) -> Configuration {
     let peers = node.checkpoint.iter().flat_map(|it| it.view.peers.values());
     let exclusions = &node.header.exclusions.unwrap_or_default().prefixes;
     let space = AddressSpace { ranges: &node.header.ranges, unstored_ranges: &[], exclusions };

@@ -7,11 +7,13 @@
 mod extensions;
 mod iptables;
 mod nftables;
+mod traffic_control;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Context;
 
+use super::ingress::IngressFilter;
 use super::links::list_links;
 use super::routing::Routing;
 
@@ -91,6 +93,16 @@ pub(crate) fn check_host_firewall(name: &str, legacy_name: &str) -> anyhow::Resu
         return Ok(());
     }
     let links = list_links().context("cannot list the interfaces")?;
+    if let Some(link) = links.iter().find(|it| it.name == legacy_name.as_bytes())
+        && let Some(filter) =
+            traffic_control::find_acting_filter(link.index, &IngressFilter::new(name))
+                .context("cannot read the tc filters")?
+    {
+        anyhow::bail!(
+            "{legacy_name} has a tc filter with an action or a program at {filter}, and --legacy-interface \
+             moves the mesh's packets to {name}; replace it with an nftables rule for both, or delete it"
+        );
+    }
     let identities = [legacy_name, name].map(|name| {
         let link = links.iter().find(|it| it.name == name.as_bytes());
         Identity {

@@ -16,7 +16,8 @@ use libc::{
 use netlink_packet_core::{DefaultNla, NLM_F_CREATE, NLM_F_EXCL};
 use netlink_packet_route::RouteNetlinkMessage as Message;
 use netlink_packet_route::tc::{
-    TcAttribute, TcBpfFlags, TcFilterBpf, TcFilterBpfOption, TcHandle, TcMessage, TcOption,
+    TcAttribute, TcBpfFlags, TcFilterBpf, TcFilterBpfOption, TcHandle, TcHeader, TcMessage,
+    TcOption,
 };
 use netlink_sys::protocols::NETLINK_ROUTE;
 
@@ -72,6 +73,11 @@ pub struct IngressFilter {
 impl IngressFilter {
     pub fn new(interface_name: &str) -> Self {
         Self { handle: get_table(interface_name).into() }
+    }
+
+    /// Returns whether `header` is that of this filter, on any interface.
+    pub fn matches_header(&self, header: &TcHeader) -> bool {
+        header.handle == self.handle && header.info >> 16 == FILTER_PRIORITY
     }
 
     /// Makes the interface `link_index` drop the packets for exactly `addresses`, and those of
