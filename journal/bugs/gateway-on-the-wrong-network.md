@@ -34,3 +34,17 @@ inputs as a correct first start, so only an option that names the interface coul
 **A third review.** A model tester showed that a virtual machine which booted without its LAN's NIC took the other one, which then had the same name, for a recreated interface. A name alone now counts only if no host
 can be probed. A renamed interface with no stored host, as behind a VRRP router, is found by its MAC address. `a_name_or_a_mac_address_alone_identifies_an_interface_only_without_known_hosts` covers both. An unplugged
 spare port with the subnet still stops a first start, because it equals a LAN whose switch is down beside another network.
+
+## One router on two networks
+
+A model tester found these.
+
+| symptom | cause | fix | test |
+|---|---|---|---|
+| After a port flap, the gateway moved to another VLAN for good, and a host there got a device's access | One answer identified the LAN, and the router had one IP and MAC address on both | Two MAC addresses have to answer. One suffices if the record has no second, or for a new interface with the name or MAC address of one that is gone | `a_gateway_does_not_move_to_another_network_of_the_same_router` |
+| A gateway without an interface claimed a new group. No standby had heard it, so none took over | A vacant group was claimed whatever the state of the LAN | It claims no vacant group of LAN devices while it has a `lan_error` | `a_gateway_without_an_interface_leaves_a_new_group_to_another` |
+| The standby could not fetch the keys, once the kernel preferred the other network's route | The beacon's address and the TCP connection follow that route | Open. The right address in the beacon would not suffice, because the replies take the route too. Both sockets would have to follow the selected interface | `a_standby_gets_keys_from_a_gateway_that_routes_the_subnet_to_another_network` is expected to fail |
+
+The first two tests failed before the fixes.
+
+**Cost.** A gateway that moves to another interface waits until two stored hosts are switched on. Two networks that share two hosts, or the only stored one, still look alike.

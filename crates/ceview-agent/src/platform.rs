@@ -15,7 +15,9 @@ use nix::sys::socket::{setsockopt, sockopt};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 
-use crate::apps::tun::bypass::{get_socket_mark, mark_socket, resolve_outside_tunnel};
+use crate::apps::tun::bypass::{
+    get_socket_mark, mark_socket, resolve_outside_tunnel, store_host_addresses,
+};
 pub use crate::store::WriteResult;
 use crate::udp::TunnelSocket;
 pub use crate::udp::{DatagramSocket, ReceiveBuffer};
@@ -111,7 +113,10 @@ impl Platform for OperatingSystem {
     }
 
     fn resolve_host<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Vec<SocketAddr>>> {
-        Box::pin(ceview_proto::resolve_host_with_fallback(address, resolve_outside_tunnel))
+        Box::pin(async move {
+            let result = ceview_proto::resolve_host_with_fallback(address, resolve_outside_tunnel);
+            result.await.inspect(|addresses| store_host_addresses(address, addresses))
+        })
     }
 
     fn connect_tcp(

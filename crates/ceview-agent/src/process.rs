@@ -173,7 +173,7 @@ async fn run_nodes(
             result?
         }
         None => {
-            enable_bypass(&options.apps)?;
+            enable_bypass(&options)?;
             let host = Host::open_with_job_runtime(&options.data_directory, job_runtime)?;
             backoff =
                 options.nodes.first().map(|node| RestartBackoff::load(host.data_directory(), node));

@@ -2,9 +2,9 @@
 //!
 //! A subnet, a carrier and a route do not identify a network, because another one can have the same
 //! addresses. So the gateway stores its interface and the MAC addresses of some hosts of the LAN, and
-//! moves only to an interface on which one of those answers.
+//! moves only to an interface on which those answer.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::Ipv4Addr;
 use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
@@ -149,7 +149,10 @@ impl InterfaceSelector {
         if own.is_some_and(|it| it.subnet.is_some() && (it.has_carrier || others.is_empty())) {
             return Selection { interface: own.cloned(), error: None };
         }
-        if let Some(other) = others.iter().find(|it| record.is_heard_on(it)) {
+        let is_lan = |other: &&&Interface| {
+            record.is_heard_on(other, record.count_required_hosts(other, own.is_some()))
+        };
+        if let Some(other) = others.iter().find(is_lan) {
             return Selection { interface: Some((*other).clone()), error: None };
         }
         let cause = match own {
@@ -160,8 +163,8 @@ impl InterfaceSelector {
         let mut error = format!("the LAN's interface {} {cause}", record.interface_name);
         if !others.is_empty() {
             error += &format!(
-                ", and no known host of the LAN answers on {}, which can be another network; if the LAN \
-                 and all its hosts were replaced, stop the agent, delete {} and start it",
+                ", and no known host of the LAN answers on {}, or only one, so that can be another network; if the LAN \
+                 and its hosts were replaced, stop the agent, delete {} and start it",
                 join_names(&others),
                 self.path.display()
             );
@@ -210,17 +213,31 @@ impl LanRecord {
         }
     }
 
-    /// Returns whether one of `hosts` answers on `interface` with its recorded MAC address.
-    fn is_heard_on(&self, interface: &Interface) -> bool {
+    /// Returns how many hosts have to answer on `other`. A router can have one IP address and one MAC address
+    /// on several networks, so one host suffices only if there is no second, or if `other` has replaced the
+    /// recorded interface and kept its name or its MAC address.
+    fn count_required_hosts(&self, other: &Interface, has_own_interface: bool) -> usize {
+        let is_replacement = !has_own_interface
+            && (other.name == self.interface_name || other.get_mac() == self.interface_mac);
+        let first_mac = self.hosts.values().next();
+        let has_second_host = self.hosts.values().any(|mac| Some(mac) != first_mac);
+        1 + usize::from(has_second_host && !is_replacement)
+    }
+
+    /// Returns whether `required_count` of `hosts` answer on `interface` with their recorded MAC addresses.
+    fn is_heard_on(&self, interface: &Interface, required_count: usize) -> bool {
         let Some(socket) = interface.open_probe_socket() else { return false };
         for (&address, mac) in &self.hosts {
             let mut frame = interface.build_probe(address);
             frame[..mac.len()].copy_from_slice(mac);
             let _ = socket.send_with_flags(&frame, libc::MSG_DONTWAIT);
         }
+        let mut heard_macs = BTreeSet::new();
         wait_for_arp(&socket, |packet| {
             packet.target_mac == interface.derive_probe_mac()
                 && self.hosts.get(&packet.sender_ipv4_addr()) == Some(&packet.sender_mac)
+                && heard_macs.insert(packet.sender_mac)
+                && heard_macs.len() >= required_count
         })
     }
 }
@@ -263,14 +280,15 @@ fn is_broadcast_received(sender: &Interface, receiver: &Interface, target: Ipv4A
 }
 
 /// Returns whether `socket` receives a packet that `is_expected` within [`PROBE_TIMEOUT`].
-fn wait_for_arp(socket: &Socket, is_expected: impl Fn(&ArpEthIpv4Packet) -> bool) -> bool {
+fn wait_for_arp(socket: &Socket, mut is_expected: impl FnMut(&ArpEthIpv4Packet) -> bool) -> bool {
     let (deadline, mut buffer) = (Instant::now() + PROBE_TIMEOUT, [0; 512]);
     while Instant::now() < deadline {
         let Ok(length) = recv(socket.as_raw_fd(), &mut buffer, MsgFlags::MSG_DONTWAIT) else {
             std::thread::sleep(PROBE_POLL_INTERVAL);
             continue;
         };
-        if matches!(ControlFrame::parse(&buffer[..length]), Some(ControlFrame::Arp(it)) if is_expected(&it))
+        if let Some(ControlFrame::Arp(packet)) = ControlFrame::parse(&buffer[..length])
+            && is_expected(&packet)
         {
             return true;
         }

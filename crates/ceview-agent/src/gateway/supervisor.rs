@@ -249,7 +249,11 @@ impl Supervisor {
             {
                 status.claimed_groups.push(index);
             }
-            if context.router.is_none() && group.clients.is_empty() {
+            // No standby takes a group from a gateway that it has never heard.
+            let lacks_lan = context.router.as_ref().is_none_or(|router| {
+                group.active_gateway.is_none() && router.lan.get_interface_error().is_some()
+            });
+            if lacks_lan && group.clients.is_empty() {
                 status.claimed_groups.retain(|&it| it != index);
             }
             status.mirrored_groups.extend(state.has_mirror().then_some(index));

@@ -6,7 +6,7 @@ use tokio::runtime::Handle;
 
 use super::AgentOptions;
 use crate::apps::tun::{BootRecord, former_interface};
-use crate::apps::{self, AppArgs, Apps, InheritedApps};
+use crate::apps::{self, Apps, InheritedApps};
 use crate::enrollment::{TokenFile, load_cluster_versions, select_stored_nodes};
 use crate::gateway::{Gateway, GatewayResources, InheritedGateway};
 use crate::local::Server;
@@ -24,9 +24,9 @@ pub(super) struct Agent {
     pub gateway: Option<Gateway>,
 }
 
-pub(super) fn enable_bypass(apps: &AppArgs) -> anyhow::Result<()> {
-    let Some(name) = &apps.tun else { return Ok(()) };
-    apps::tun::bypass::enable_bypass(name)
+pub(super) fn enable_bypass(options: &AgentOptions) -> anyhow::Result<()> {
+    let Some(name) = &options.apps.tun else { return Ok(()) };
+    apps::tun::bypass::enable_bypass(name, &options.data_directory)
         .with_context(|| format!("cannot create --tun {name:?}, which needs CAP_NET_ADMIN"))
 }
 
@@ -88,7 +88,7 @@ impl Agent {
         predecessor: &Predecessor,
         waiter: &mut Option<WaiterLink>,
     ) -> anyhow::Result<Self> {
-        enable_bypass(&options.apps)?;
+        enable_bypass(&options)?;
         let Inheritance { waiter: link, status_listener, host, apps, gateway, pause } =
             predecessor.receive_inheritance().await?;
         let names = std::collections::BTreeSet::from_iter(host.nodes.keys().cloned());

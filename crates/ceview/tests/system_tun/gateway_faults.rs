@@ -1038,3 +1038,101 @@ fn a_silent_client_is_reachable_after_its_next_hop_announces_another_mac_address
     });
     assert!((0..20).any(|_| is_delivered(2)), "the gateway sends to the former MAC address");
 }
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn a_gateway_does_not_move_to_another_network_of_the_same_router() {
+    let fixture = Fixture::start();
+    let set_router_mac =
+        |name| run_script(&format!("ip link set {name} address 00:11:22:33:44:55"));
+    fixture.site.router.run(|| set_router_mac("lan"));
+    let _devices = fixture.add_printer_and_camera();
+    let first = fixture.add_first_gateway(&[]);
+    wait_for_gateways(&fixture.testbed, "printer", "first", &[]);
+    fixture.wait_for_server_connection("printer");
+    let path = fixture.testbed.cluster.get_path("first").join("devices/lan.json");
+    let has_hosts = |it: &String| it.contains("\"192.168.1.1\"") && it.contains("192.168.1.40");
+    wait_until(|| std::fs::read_to_string(&path).unwrap_or_default(), has_hosts);
+    let other_network = add_foreign_network(&first);
+    other_network.run(|| {
+        set_router_mac("eth0");
+        run_script("ip address add 192.168.1.1/21 dev eth0")
+    });
+    first.namespace.run(|| run_script(&format!("{ADD_SECOND_ADDRESS}; ip link set eth0 down")));
+    wait_for_lan_error(&first, "eth0 has no carrier, and no known host of the LAN answers on eth1");
+    first.namespace.run(|| run_script(RESTORE_FIRST_INTERFACE));
+    fixture.wait_for_server_connection("printer");
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn a_gateway_without_an_interface_leaves_a_new_group_to_another() {
+    let fixture = Fixture::start();
+    let mut first = fixture.add_first_gateway(&[]);
+    let _stranger = add_foreign_network(&first);
+    restart_without_lan_record(&fixture, &mut first, ADD_SECOND_ADDRESS);
+    first.agent.wait_until_forwarding();
+    wait_for_lan_error(&first, "several networks have had the LAN's subnet");
+    let _devices = fixture.add_printer_and_camera();
+    first.agent.wait_for_status(|it| it["gateway"]["groups"][0].is_object());
+    let _second = fixture.site.add_gateway(&fixture.testbed, "second", "192.168.1.12");
+    fixture.wait_for_server_connection("printer");
+}
+
+/// A known issue: the channel between gateways follows the kernel's route.
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+#[should_panic(expected = "the standby gets no keys")]
+fn a_standby_gets_keys_from_a_gateway_that_routes_the_subnet_to_another_network() {
+    let fixture = Fixture::start();
+    let _devices = fixture.add_printer_and_camera();
+    let first = fixture.add_first_gateway(&[]);
+    wait_for_gateways(&fixture.testbed, "printer", "first", &[]);
+    let _stranger = add_foreign_network(&first);
+    let route = "ip route prepend 192.168.0.0/21 dev eth1 src 192.168.1.21";
+    first.namespace.run(|| run_script(&format!("{ADD_SECOND_ADDRESS}; {route}")));
+    let second = fixture.site.add_gateway(&fixture.testbed, "second", "192.168.1.12");
+    let group = wait_until(
+        || second.agent.get_status()["gateway"]["groups"][0].clone(),
+        |it| match it["error"].as_str() {
+            Some(error) => error.contains("cannot connect to TCP"),
+            None => it["role"] == "standby",
+        },
+    );
+    assert!(group["error"].is_null(), "the standby gets no keys");
+}
+
+/// A known issue: see `journal/bugs/bridged-frames-meet-the-firewall.md`.
+#[test]
+#[ignore = "needs root, iproute2, nftables and br_netfilter"]
+#[should_panic(expected = "the guest is cut off")]
+fn a_device_that_is_a_bridged_guest_of_a_tun_machine_keeps_its_traffic() {
+    let fixture = Fixture::start();
+    let (hypervisor, guest) = (fixture.site.add_host("192.168.1.20"), Namespace::create());
+    let script = format!(
+        "ip address flush dev eth0; ip link add name br0 up type bridge; ip link set eth0 master br0
+         ip address add 192.168.1.20/21 dev br0; ip route replace default via 192.168.1.1
+         ip link add name vnet0 up master br0 type veth peer name eth0 netns {}
+         echo 1 > /proc/sys/net/bridge/bridge-nf-call-iptables",
+        guest.get_path()
+    );
+    hypervisor.run(|| run_script(&script));
+    guest.run(|| {
+        run_script(&format!(
+            "ip address add 192.168.1.40/21 dev eth0; ip link set eth0 up
+             ip route add default via {ROUTER_ADDRESS}"
+        ))
+    });
+    crate::serve_echo(&guest);
+    let _first = fixture.add_first_gateway(&[]);
+    fixture.testbed.run_json("node add guest --tag printer --via first --lan-address 192.168.1.40");
+    wait_for_gateways(&fixture.testbed, "guest", "first", &[]);
+    fixture.wait_for_server_connection("guest");
+    let token = fixture.testbed.cluster.create_token("node");
+    let options = ["--listen", "0.0.0.0:0", "--token", &token, "--tun"];
+    let agent = hypervisor.run(|| fixture.testbed.cluster.spawn_agent("hypervisor", &options));
+    agent.wait_until_forwarding();
+    let address = fixture.get_echo_address("guest");
+    let result = fixture.server.namespace.run(|| TcpStream::connect_timeout(&address, MAX_GAP));
+    assert!(result.is_ok(), "the guest is cut off");
+}

@@ -28,6 +28,7 @@ mod reload;
 mod reload_support;
 mod restores;
 mod retired_ranges;
+mod silent_resolvers;
 #[path = "../support/mod.rs"]
 mod support;
 mod switch_holds;

@@ -4,31 +4,38 @@
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::os::fd::AsFd;
+use std::path::Path;
 use std::sync::OnceLock;
 
 use parking_lot::Mutex;
 use socket2::SockRef;
 
+use super::host_cache::HostCache;
 use super::resolvers::{list_resolvers, query_resolvers};
-use super::routing::Routing;
-use super::rules::SOCKET_MARK;
+use super::routing::{Routing, get_table};
+use super::rules::{SOCKET_MARK, find_dns_port};
 
 struct Bypass {
     routing: Routing,
     /// The firewall admits DNS responses from the mesh's ranges only to this socket's port.
     dns_socket: Mutex<UdpSocket>,
     dns_port: u16,
+    host_cache: HostCache,
 }
 
 /// A process with a kernel interface runs one node.
 static BYPASS: OnceLock<Bypass> = OnceLock::new();
 
 /// Makes [`mark_socket`] mark from now on. It needs `CAP_NET_ADMIN`.
-pub fn enable_bypass(interface_name: &str) -> io::Result<()> {
-    let socket = UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0))?;
+pub fn enable_bypass(interface_name: &str, data_directory: &Path) -> io::Result<()> {
+    // The filters admit only the port of the previous run until the node has a view.
+    let bind_port = |port| UdpSocket::bind((Ipv4Addr::UNSPECIFIED, port));
+    let previous_port = find_dns_port(get_table(interface_name));
+    let socket = bind_port(previous_port.unwrap_or(0)).or_else(|_| bind_port(0))?;
     SockRef::from(&socket).set_mark(SOCKET_MARK)?;
     let (routing, dns_port) = (Routing::new(interface_name, 0), socket.local_addr()?.port());
-    BYPASS.get_or_init(|| Bypass { routing, dns_socket: socket.into(), dns_port });
+    let host_cache = HostCache::load(data_directory);
+    BYPASS.get_or_init(|| Bypass { routing, dns_socket: socket.into(), dns_port, host_cache });
     Ok(())
 }
 
@@ -53,13 +60,23 @@ pub fn find_source_address(remote: SocketAddr) -> io::Result<std::net::IpAddr> {
     Ok(socket.local_addr()?.ip())
 }
 
+/// Records the result of a lookup for [`resolve_outside_tunnel`] in a later run.
+pub fn store_host_addresses(host_and_port: &str, addresses: &[SocketAddr]) {
+    if let Some(bypass) = BYPASS.get().filter(|_| host_and_port.parse::<SocketAddr>().is_err()) {
+        bypass.host_cache.set_addresses(host_and_port, addresses);
+    }
+}
+
 /// Asks the machine's resolvers that are routed into the tunnel, outside the tunnel. `getaddrinfo`
-/// takes no mark, and without a controller the node could never learn of their exclusion. It blocks.
+/// takes no mark, and without a controller the node could never learn of their exclusion. If they do
+/// not answer, they may be in the mesh, and it returns the stored addresses. It blocks.
 pub fn resolve_outside_tunnel(host_and_port: &str) -> Option<Vec<SocketAddr>> {
     let bypass = BYPASS.get()?;
     let (host, port) = host_and_port.rsplit_once(':')?;
     let (port, installed) = (port.parse().ok()?, bypass.routing.read_state().ok()?.installed);
     let captured = Vec::from_iter(list_resolvers().filter(|&it| installed.is_routed(it)));
-    let addresses = query_resolvers(&bypass.dns_socket.lock(), &captured, host)?;
+    let Some(addresses) = query_resolvers(&bypass.dns_socket.lock(), &captured, host) else {
+        return bypass.host_cache.get_addresses(host_and_port).filter(|_| !captured.is_empty());
+    };
     Some(addresses.into_iter().map(|address| SocketAddr::new(address, port)).collect())
 }

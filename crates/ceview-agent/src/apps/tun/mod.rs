@@ -12,6 +12,7 @@ mod device;
 mod firewall;
 pub(crate) mod former_interface;
 mod handover;
+mod host_cache;
 mod host_firewall;
 mod ingress;
 mod interface;
