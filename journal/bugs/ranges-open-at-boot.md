@@ -34,3 +34,6 @@ A model reviewer found that the routes stay for the whole boot if `--tun` has ch
 (`an_interface_with_a_new_name_replaces_the_closed_ranges`). An agent without `--tun` only warns of them. One attempt deleted them before it dropped the unit's capability, which has to precede its
 first thread. A model tester showed that a start which was then refused for its options left the ranges open, so that was taken back. `a_refused_start_without_tun_keeps_the_ranges_closed` shows that,
 and `a_start_without_tun_opens_the_ranges_that_the_boot_has_closed` is expected to fail.
+
+Such a refused start still deleted `tun-interface`, so the next boot left the ranges open, as the same tester showed. The record is now deleted once the listeners are bound.
+`the_boot_after_a_refused_start_without_tun_closes_the_ranges` failed before that.

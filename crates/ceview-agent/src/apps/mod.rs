@@ -83,6 +83,7 @@ impl Apps {
             inherited.unwrap_or_default();
         let (mut tasks, listeners) = (JoinSet::new(), Listeners::new(listeners));
         let (mut sockets, mut interface, mut dns) = (None, None, None);
+        let mut former_record = None;
         let permits = (0..DESCRIPTORS_PER_LISTENER * arguments.count_listeners())
             .map(|_| reserve_descriptor());
         let _listener_permits =
@@ -100,10 +101,7 @@ impl Apps {
             tasks.spawn(task);
             interface = Some(handle);
         } else {
-            if let Some(record) = boot_record {
-                record.warn_of_closed_ranges();
-                record.set_name(None);
-            }
+            former_record = boot_record;
             let sockets = sockets.insert(Sockets::open_after(node, predecessor).await);
             start_proxies(sockets, arguments, &listeners, &mut tasks)?;
             for expose in &arguments.expose {
@@ -130,6 +128,11 @@ impl Apps {
                 let node = node.clone();
                 ceview_proto::answer_scrape(client, async move { node.render_metrics().await })
             }));
+        }
+        // After a refused start, the next boot still closes the ranges.
+        if let Some(record) = former_record {
+            record.warn_of_closed_ranges();
+            record.set_name(None);
         }
         let exposed_udp = arguments.expose.iter().filter(|it| it.transport == Transport::Udp);
         let exposed_udp_ports = exposed_udp.map(|it| it.port).collect();

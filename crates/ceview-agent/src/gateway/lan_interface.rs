@@ -142,7 +142,10 @@ impl InterfaceSelector {
 
     fn select_among(&self, interfaces: &[Interface], current: Option<&Interface>) -> Selection {
         let Some(record) = &self.record.values else { return self.select_first(interfaces) };
-        let own = current.or_else(|| record.find_interface(interfaces));
+        // A VLAN that is gone leaves its MAC address with its parent, which lacks the subnet.
+        let is_plausible =
+            |it: &&Interface| it.subnet.is_some() || it.name == record.interface_name;
+        let own = current.or_else(|| record.find_interface(interfaces).filter(is_plausible));
         let others = Vec::from_iter(interfaces.iter().filter(|it| {
             it.subnet.is_some() && own.is_none_or(|own| own.link.ifindex() != it.link.ifindex())
         }));

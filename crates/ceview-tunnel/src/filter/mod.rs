@@ -293,7 +293,9 @@ impl Filter {
         }
         flow.observe(now, direction, kind);
         let peer = context.peer;
+        // A later segment resumes a connection that can be older than the renumber.
         if initiator == Direction::Outbound
+            && !matches!(kind, SegmentKind::Tcp(tcp) if !tcp.is_opening())
             && input.remote == peer.addresses.original()
             && input.remote != peer.addresses.active()
         {

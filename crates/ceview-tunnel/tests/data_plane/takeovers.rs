@@ -148,3 +148,20 @@ fn connection_resumes_or_is_reset_at_both_ends_after_a_takeover_at_each_renumber
     }
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
+
+#[test]
+fn connection_that_resumes_after_a_takeover_is_no_new_flow_to_an_old_address() {
+    let mut network = create_network(&[build_rule(0, 1, TCP, Some(22))]);
+    let mut endpoints = open_connection(&mut network, &[0]);
+    for operation in &Network::plan_renumber(1)[..2] {
+        network.broadcast(operation.clone());
+    }
+    take_over_devices(&mut network, &[0]);
+    endpoints[0].mapping = Some(DeviceMapping::new(LAN_ADDRESS));
+    endpoints[1].has_received = false;
+    endpoints[0].send_segment(&mut network);
+    exchange_packets(&mut network, &mut endpoints);
+    assert!(endpoints[1].has_received);
+    let mut events = network[0].events.iter();
+    assert!(!events.any(|it| matches!(it, ceview_tunnel::Event::OldAddressUsed(_))));
+}

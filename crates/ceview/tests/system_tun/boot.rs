@@ -124,3 +124,17 @@ fn the_first_start_keeps_a_network_in_the_range_without_a_session() {
     let route = host.run_script("ip route get 10.10.7.53 || true");
     assert!(route.contains("dev eth0"), "the LAN is unreachable: route={route}");
 }
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn the_boot_after_a_refused_start_without_tun_closes_the_ranges() {
+    let (_testbed, mut client, _server) = start_pair();
+    wait_for_echo(&client.namespace, "10.10.0.2:7");
+    client.agent.kill();
+    let (program, directory) = (env!("CARGO_BIN_EXE_ceview"), &client.agent.data_directory);
+    client.run_script(&format!(
+        "! {program} agent --name client --data-dir {directory:?} --socks5 0.0.0.0:1080"
+    ));
+    reboot_host(&mut client);
+    assert!(!is_leaked(&client, "10.10.0.2"));
+}

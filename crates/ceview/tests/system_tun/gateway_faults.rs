@@ -1136,3 +1136,26 @@ fn a_device_that_is_a_bridged_guest_of_a_tun_machine_keeps_its_traffic() {
     let result = fixture.server.namespace.run(|| TcpStream::connect_timeout(&address, MAX_GAP));
     assert!(result.is_ok(), "the guest is cut off");
 }
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn a_gateway_does_not_take_the_parent_of_its_deleted_vlan_for_a_renamed_interface() {
+    let fixture = Fixture::start();
+    let (namespace, token) =
+        (fixture.site.add_host("192.168.1.11"), fixture.testbed.cluster.create_token("node"));
+    // A veth with the MAC address of eth0 stands in for a VLAN without hosts.
+    let add_vlan = "ip link add name vlan up address 02:00:00:00:00:11 type veth peer name port
+         ip link set port up; ip address add 192.168.77.11/24 dev vlan";
+    let script = format!("ip link set eth0 address 02:00:00:00:00:11; {add_vlan}");
+    namespace.run(|| run_script(&script));
+    fixture.site.router.run(|| run_script("ip neighbor flush all"));
+    let options = ["--listen", "0.0.0.0:0", "--token", &token, "--gateway", "192.168.77.2"];
+    let agent = namespace.run(|| fixture.testbed.cluster.spawn_agent("first", &options));
+    let first = Gateway { agent, namespace };
+    let path = fixture.testbed.cluster.get_path("first").join("devices/lan.json");
+    wait_until(|| path.exists(), |&exists| exists);
+    first.namespace.run(|| run_script("ip link delete vlan"));
+    wait_for_lan_error(&first, "the LAN's interface vlan is gone");
+    first.namespace.run(|| run_script(add_vlan));
+    wait_for_lan_error(&first, "null");
+}

@@ -29,7 +29,10 @@ fn start_agent(testbed: &Testbed, name: &str) -> Agent {
 fn an_empty_data_directory_enrolls_behind_the_filters_of_the_previous_run() {
     let mut testbed = start_named_cluster();
     let machine = testbed.add_machine();
-    for name in ["first", "second"] {
+    // Either filter drops the responses by itself.
+    let scripts = ["true", "true", "nft flush ruleset", "tc qdisc delete dev eth0 clsact"];
+    for (name, script) in ["first", "second", "third", "fourth"].into_iter().zip(scripts) {
+        machine.run(|| run_script(script));
         machine.run(|| start_agent(&testbed, name)).kill();
     }
 }

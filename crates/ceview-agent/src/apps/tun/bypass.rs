@@ -11,9 +11,11 @@ use parking_lot::Mutex;
 use socket2::SockRef;
 
 use super::host_cache::HostCache;
-use super::resolvers::{list_resolvers, query_resolvers};
-use super::routing::{Routing, get_table};
-use super::rules::{SOCKET_MARK, find_dns_port};
+use super::ingress::IngressFilter;
+use super::nftables::Table;
+use super::resolvers::{DNS_PORT, list_resolvers, query_resolvers};
+use super::routing::Routing;
+use super::rules::SOCKET_MARK;
 
 struct Bypass {
     routing: Routing,
@@ -30,7 +32,9 @@ static BYPASS: OnceLock<Bypass> = OnceLock::new();
 pub fn enable_bypass(interface_name: &str, data_directory: &Path) -> io::Result<()> {
     // The filters admit only the port of the previous run until the node has a view.
     let bind_port = |port| UdpSocket::bind((Ipv4Addr::UNSPECIFIED, port));
-    let previous_port = find_dns_port(get_table(interface_name));
+    let previous_port = Table::new(interface_name)
+        .find_destination_port(DNS_PORT)
+        .or_else(|| IngressFilter::new(interface_name).find_dns_port());
     let socket = bind_port(previous_port.unwrap_or(0)).or_else(|_| bind_port(0))?;
     SockRef::from(&socket).set_mark(SOCKET_MARK)?;
     let (routing, dns_port) = (Routing::new(interface_name, 0), socket.local_addr()?.port());

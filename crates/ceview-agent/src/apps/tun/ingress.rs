@@ -13,7 +13,7 @@ use libc::{
     BPF_ABS, BPF_B, BPF_H, BPF_IND, BPF_JA, BPF_JEQ, BPF_JGE, BPF_JMP, BPF_JSET, BPF_K, BPF_LD,
     BPF_LDX, BPF_MSH, BPF_RET, BPF_W,
 };
-use netlink_packet_core::{DefaultNla, NLM_F_CREATE, NLM_F_EXCL};
+use netlink_packet_core::{DefaultNla, NLM_F_CREATE, NLM_F_EXCL, Nla};
 use netlink_packet_route::RouteNetlinkMessage as Message;
 use netlink_packet_route::tc::{
     TcAttribute, TcBpfFlags, TcFilterBpf, TcFilterBpfOption, TcHandle, TcHeader, TcMessage,
@@ -119,6 +119,26 @@ impl IngressFilter {
             }
         }
         Ok(())
+    }
+
+    /// Returns the [`SourceRule::dns_port`] of an installed filter.
+    pub fn find_dns_port(&self) -> Option<u16> {
+        let links = list_links().ok()?;
+        links.iter().filter_map(|it| self.read_options(it.index).ok()?).flatten().find_map(
+            |option| {
+                let TcOption::Bpf(TcFilterBpfOption::Other(option)) = option else { return None };
+                let mut program = vec![0; option.value_len()];
+                option.emit_value(&mut program);
+                // No other operand starts with that port, because 0.0.0.0/8 has no host.
+                program.chunks_exact(INSTRUCTION_BYTES).find_map(|instruction| {
+                    let (code, operand) = (instruction.first_chunk()?, instruction.last_chunk()?);
+                    let (code, ports) = (u16::from_ne_bytes(*code), u32::from_ne_bytes(*operand));
+                    (u32::from(code) == BPF_JMP | BPF_JEQ | BPF_K
+                        && ports >> 16 == u32::from(DNS_PORT))
+                    .then_some(ports as u16)
+                })
+            },
+        )
     }
 
     fn read_options(&self, link_index: u32) -> io::Result<Option<Vec<TcOption>>> {

@@ -19,7 +19,8 @@ use netlink_packet_netfilter::{
 use netlink_sys::protocols::NETLINK_NETFILTER;
 
 use super::netlink::{
-    RawMessage, dump_objects, encode_request, exchange_messages, find_string, ignore_absence,
+    RawMessage, dump_objects, encode_request, exchange_messages, find_attribute, find_string,
+    ignore_absence, iter_attribute_values,
 };
 
 pub(super) const TABLE_PREFIX: &str = "ceview-";
@@ -32,6 +33,11 @@ const IPV4_ADDRESS_TYPE: u32 = 7;
 // From linux/netfilter/nf_tables.h.
 const NFTA_CT_DREG: u16 = 1;
 const NFTA_CT_KEY: u16 = 2;
+pub(super) const NFTA_RULE_EXPRESSIONS: u16 = 4;
+pub(super) const NFTA_EXPR_NAME: u16 = 1;
+pub(super) const NFTA_EXPR_DATA: u16 = 2;
+pub(super) const NFTA_CMP_DATA: u16 = 3;
+pub(super) const NFTA_DATA_VALUE: u16 = 1;
 /// The name of the table has this kind in a table, a rule and a list of set elements.
 pub(super) const NFTA_TABLE_NAME: u16 = 1;
 const NETFILTER_HEADER_BYTES: usize = 4;
@@ -144,6 +150,21 @@ impl Table {
             self.installed = Some((ruleset, listing));
         }
         Ok(())
+    }
+
+    /// Returns the second port of an installed rule that tests two, of which the first is `source_port`.
+    pub fn find_destination_port(&self, source_port: u16) -> Option<u16> {
+        let rules = self.list_objects().ok()?;
+        rules.iter().find_map(|RawMessage(attributes)| {
+            let expressions = find_attribute(attributes, NFTA_RULE_EXPRESSIONS)?;
+            let mut ports = iter_attribute_values(expressions).filter_map(|expression| {
+                let is_comparison = find_string(expression, NFTA_EXPR_NAME)? == b"cmp";
+                let data = find_attribute(expression, NFTA_EXPR_DATA).filter(|_| is_comparison)?;
+                let value = find_attribute(find_attribute(data, NFTA_CMP_DATA)?, NFTA_DATA_VALUE)?;
+                value.try_into().ok().map(u16::from_be_bytes)
+            });
+            ports.next().filter(|&port| port == source_port).and(ports.next())
+        })
     }
 
     /// Writes nothing if the table is absent, because the kernel may lack its family.

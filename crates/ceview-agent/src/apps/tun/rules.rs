@@ -10,7 +10,6 @@ use netlink_packet_route::rule::{
 use netlink_packet_route::{AddressFamily, IpProtocol, RouteNetlinkMessage as Message};
 use netlink_sys::protocols::NETLINK_ROUTE;
 
-use super::bypass::get_dns_port;
 use super::netlink::dump_objects;
 use super::routing::{create_object, delete_object};
 use super::sysctl::has_strict_reverse_path_filter;
@@ -47,13 +46,6 @@ pub fn set_rules(
     let mut last_rule = build_rule(RULE_PRIORITY + 1, table, match_dhcp_client());
     last_rule.header.action = RuleAction::Nop;
     let mut rules = vec![build_dhcp_rule(), tunnel_rule, last_rule];
-    // It has no effect, and records the port for as long as the filters that admit it.
-    rules.extend(get_dns_port().map(|port| {
-        let ports = RuleAttribute::DestinationPortRange(RulePortRange { start: port, end: port });
-        let mut rule = build_rule(RULE_PRIORITY + 2, table, [ports]);
-        rule.header.action = RuleAction::Nop;
-        rule
-    }));
     rules.extend(transit_name.map(|name| {
         let jump = [RuleAttribute::Iifname(name.into()), RuleAttribute::Goto(RULE_PRIORITY + 1)];
         let mut rule = build_rule(RULE_PRIORITY - 1, table, jump);
@@ -78,15 +70,8 @@ pub fn delete_rules(table: u32) -> io::Result<()> {
     replace_rules(table, Vec::new())
 }
 
-/// Returns the [`get_dns_port`] of the last process that has called [`set_rules`] for `table`.
-pub fn find_dns_port(table: u32) -> Option<u16> {
-    list_own_rules(table).ok()?.iter().flat_map(|it| &it.attributes).find_map(|it| match it {
-        RuleAttribute::DestinationPortRange(ports) => Some(ports.start),
-        _ => None,
-    })
-}
-
-fn list_own_rules(table: u32) -> io::Result<Vec<RuleMessage>> {
+/// Adds before it deletes, so that no packet misses `table`.
+fn replace_rules(table: u32, rules: Vec<RuleMessage>) -> io::Result<()> {
     let mut request = RuleMessage::default();
     request.header.family = AddressFamily::Inet;
     let mut own_rules = Vec::new();
@@ -98,12 +83,6 @@ fn list_own_rules(table: u32) -> io::Result<Vec<RuleMessage>> {
             own_rules.push(rule);
         }
     }
-    Ok(own_rules)
-}
-
-/// Adds before it deletes, so that no packet misses `table`.
-fn replace_rules(table: u32, rules: Vec<RuleMessage>) -> io::Result<()> {
-    let mut own_rules = list_own_rules(table)?;
     for expected in rules {
         if own_rules.extract_if(.., |rule| is_same_rule(rule, &expected)).count() == 0 {
             create_object(Message::NewRule(expected))?;

@@ -11,7 +11,10 @@ use netlink_packet_netfilter::nftables::{
 use super::extensions::apply_extension;
 use super::{AppliedRule, Chains, Identity, pad_name};
 use crate::apps::tun::netlink::{find_attribute, find_string, iter_attribute_values};
-use crate::apps::tun::nftables::{NFTA_TABLE_NAME, TABLE_PREFIX, dump_attributes};
+use crate::apps::tun::nftables::{
+    NFTA_CMP_DATA, NFTA_DATA_VALUE, NFTA_EXPR_DATA, NFTA_EXPR_NAME, NFTA_RULE_EXPRESSIONS,
+    NFTA_TABLE_NAME, TABLE_PREFIX, dump_attributes,
+};
 
 // From linux/netfilter/nf_tables.h.
 const NFTA_CHAIN_NAME: u16 = 3;
@@ -34,13 +37,8 @@ const NFT_FIB_RESULT_ADDRTYPE: i32 = 3;
 /// The result is only whether a route exists.
 const NFTA_FIB_F_PRESENT: i32 = 32;
 const NFTA_RULE_CHAIN: u16 = 2;
-const NFTA_RULE_EXPRESSIONS: u16 = 4;
-const NFTA_EXPR_NAME: u16 = 1;
-const NFTA_EXPR_DATA: u16 = 2;
 const NFTA_META_KEY: u16 = 2;
 const NFTA_CMP_OP: u16 = 2;
-const NFTA_CMP_DATA: u16 = 3;
-const NFTA_DATA_VALUE: u16 = 1;
 const NFTA_LOOKUP_SET: u16 = 1;
 const NFTA_LOOKUP_FLAGS: u16 = 5;
 const NFTA_SET_ELEM_LIST_ELEMENTS: u16 = 3;
