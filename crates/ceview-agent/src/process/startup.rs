@@ -26,7 +26,7 @@ pub(super) struct Agent {
 
 pub(super) fn enable_bypass(options: &AgentOptions) -> anyhow::Result<()> {
     let Some(name) = &options.apps.tun else { return Ok(()) };
-    apps::tun::bypass::enable_bypass(name, &options.data_directory)
+    apps::tun::bypass::enable_bypass(name, &options.data_directory, &options.apps.dns_upstream)
         .with_context(|| format!("cannot create --tun {name:?}, which needs CAP_NET_ADMIN"))
 }
 

@@ -284,6 +284,21 @@ fn a_complete_removal_holds_if_the_end_that_acknowledged_it_is_taken_back() {
     assert_ne!(fleet.get_state(id), ChangeState::Complete, "nothing filters the pair");
 }
 
+/// A known issue: see `journal/bugs/machines-without-a-lease-on-the-old-mesh.md`.
+#[test]
+#[should_panic(expected = "the offline peer still accepts the old mesh")]
+fn a_removal_waits_for_the_offline_peer_of_a_machine_that_changes_to_a_userspace_agent() {
+    let mut fleet = create_fleet();
+    fleet.submit(Action::Adopt { is_staged: true });
+    fleet.run_for(Duration::from_secs(1));
+    fleet.take_offline("server-1");
+    send_report(&mut fleet, "scanner-1", AddressReport::default());
+    let id = fleet.apply_grants(&[("tag:server", "tag:server", "tcp:443")]);
+    fleet.run_for(Duration::from_secs(5));
+    let state = fleet.get_state(id);
+    assert_ne!(state, ChangeState::Complete, "the offline peer still accepts the old mesh");
+}
+
 fn is_address_blocked(fleet: &Fleet, name: &str, address: std::net::Ipv4Addr) -> bool {
     let view = fleet.get_view(name);
     assert_eq!(view.peers, fleet.mesh.build_view(view.local.id).peers);

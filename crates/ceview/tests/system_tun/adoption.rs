@@ -820,3 +820,16 @@ fn a_udp_stream_that_is_older_than_the_agent_keeps_its_direction() {
     let flows = list_denied_udp_flows(testbed, hub, north);
     assert!(flows.is_empty(), "the server counts as the client: flows={flows:?}");
 }
+
+#[test]
+#[ignore = "needs root, nftables, wireguard-go and wireguard-tools"]
+fn a_refused_start_of_the_hub_keeps_its_forwarding() {
+    let OldMesh { machines: [hub, north, south], testbed, sites: _sites } = &start_old_mesh();
+    hub.start_agent(testbed, &[]).kill();
+    north.connect(south, 7);
+    for options in [&["--tun"][..], &["--tun", "--legacy-interface=misspelled"]] {
+        let mut agent = hub.namespace.run(|| testbed.cluster.spawn_agent("hub", options));
+        assert_eq!(agent.wait_for_exit().code(), Some(1), "options={options:?}");
+        north.connect(south, 7);
+    }
+}

@@ -1159,3 +1159,32 @@ fn a_gateway_does_not_take_the_parent_of_its_deleted_vlan_for_a_renamed_interfac
     first.namespace.run(|| run_script(add_vlan));
     wait_for_lan_error(&first, "null");
 }
+
+/// A known issue: the filters of `--tun` admit a source in the range only to the port of the gateway's own node.
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+#[should_panic(expected = "the datagram is dropped")]
+fn a_tun_gateway_receives_from_a_client_whose_underlay_address_is_in_the_range() {
+    let fixture = Fixture::start();
+    let first = fixture.add_first_gateway(&["--tun", "--wireguard-endpoint=192.168.1.11:51999"]);
+    // This chain follows those of the agent, and counts what they pass.
+    first.namespace.run(|| {
+        run_script(
+            "nft 'add table ip host; add chain ip host in { type filter hook prerouting priority 0; }
+                  add rule ip host in udp dport 51999 ip saddr 10.10.200.7 counter
+                  add rule ip host in udp dport 51999 ip saddr 192.168.1.50 counter'",
+        )
+    });
+    let client = fixture.site.add_host("192.168.1.50");
+    client.run(|| {
+        run_script("ip address add 10.10.200.7/32 dev eth0");
+        for source in ["10.10.200.7:0", "192.168.1.50:0"] {
+            UdpSocket::bind(source).unwrap().send_to(b"x", "192.168.1.11:51999").unwrap();
+        }
+    });
+    let counters = wait_until(
+        || run_tool(&first.namespace, "nft list table ip host"),
+        |it| it.contains("192.168.1.50 counter packets 1"),
+    );
+    assert!(counters.contains("10.10.200.7 counter packets 1"), "the datagram is dropped");
+}

@@ -1,4 +1,4 @@
-//! An agent starts on a machine whose only resolver is in the mesh's range.
+//! A machine's only resolver is in the mesh's range.
 
 use crate::exclusions::{bind_etc_files, start_dns_server};
 use crate::nat_support::{PUBLIC_IP, run_script};
@@ -52,4 +52,19 @@ fn a_restart_needs_no_resolver_that_is_only_reachable_through_the_mesh() {
         agent.restart();
     });
     agent.wait_until_forwarding();
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn a_renumber_over_the_upstream_resolver_is_refused() {
+    let mut testbed = Testbed::start();
+    let (machine, token) = (testbed.add_machine(), testbed.cluster.create_token("node"));
+    let options = ["--listen", "0.0.0.0:0", "--token", &token, "--tun"];
+    let options = [&options[..], &["--dns=127.0.0.1:53", "--dns-upstream=100.64.9.53:53"]].concat();
+    let agent = machine.run(|| testbed.cluster.spawn_agent("dock", &options));
+    agent.wait_until_forwarding();
+    wait_until(
+        || testbed.cluster.run_command(&["renumber", "100.64.0.0/16", "--dry-run"]),
+        |it| !it.status.success() && String::from_utf8_lossy(&it.stderr).contains("100.64.9.53"),
+    );
 }

@@ -143,7 +143,7 @@ pub fn close_ranges(data_directory: &Path) -> anyhow::Result<()> {
     }
     routing
         .apply_difference(&installed, &expected)
-        .and_then(|()| set_rules(get_table(&name), &[], None))
+        .and_then(|()| set_rules(get_table(&name), &[], None, false))
         .context("cannot close the mesh's ranges, which needs CAP_NET_ADMIN")
 }
 

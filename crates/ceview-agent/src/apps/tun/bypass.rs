@@ -23,13 +23,18 @@ struct Bypass {
     dns_socket: Mutex<UdpSocket>,
     dns_port: u16,
     host_cache: HostCache,
+    dns_upstreams: Vec<Ipv4Addr>,
 }
 
 /// A process with a kernel interface runs one node.
 static BYPASS: OnceLock<Bypass> = OnceLock::new();
 
 /// Makes [`mark_socket`] mark from now on. It needs `CAP_NET_ADMIN`.
-pub fn enable_bypass(interface_name: &str, data_directory: &Path) -> io::Result<()> {
+pub fn enable_bypass(
+    interface_name: &str,
+    data_directory: &Path,
+    dns_upstreams: &[SocketAddr],
+) -> io::Result<()> {
     // The filters admit only the port of the previous run until the node has a view.
     let bind_port = |port| UdpSocket::bind((Ipv4Addr::UNSPECIFIED, port));
     let previous_port = Table::new(interface_name)
@@ -39,7 +44,17 @@ pub fn enable_bypass(interface_name: &str, data_directory: &Path) -> io::Result<
     SockRef::from(&socket).set_mark(SOCKET_MARK)?;
     let (routing, dns_port) = (Routing::new(interface_name, 0), socket.local_addr()?.port());
     let host_cache = HostCache::load(data_directory);
-    BYPASS.get_or_init(|| Bypass { routing, dns_socket: socket.into(), dns_port, host_cache });
+    let dns_upstreams = Vec::from_iter(dns_upstreams.iter().filter_map(|it| match it {
+        SocketAddr::V4(address) => Some(*address.ip()).filter(|it| !it.is_loopback()),
+        SocketAddr::V6(_) => None,
+    }));
+    BYPASS.get_or_init(|| Bypass {
+        routing,
+        dns_socket: socket.into(),
+        dns_port,
+        host_cache,
+        dns_upstreams,
+    });
     Ok(())
 }
 
@@ -54,6 +69,11 @@ pub fn mark_socket(socket: &impl AsFd) -> io::Result<()> {
 
 pub fn get_dns_port() -> Option<u16> {
     BYPASS.get().map(|bypass| bypass.dns_port)
+}
+
+/// Lists the addresses of `--dns-upstream`, on which the machine depends as on its own resolvers.
+pub fn list_dns_upstreams() -> &'static [Ipv4Addr] {
+    BYPASS.get().map_or(&[], |bypass| &bypass.dns_upstreams)
 }
 
 /// Returns the source address of the agent's own packets to `remote`. It sends nothing.
@@ -78,7 +98,8 @@ pub fn resolve_outside_tunnel(host_and_port: &str) -> Option<Vec<SocketAddr>> {
     let bypass = BYPASS.get()?;
     let (host, port) = host_and_port.rsplit_once(':')?;
     let (port, installed) = (port.parse().ok()?, bypass.routing.read_state().ok()?.installed);
-    let captured = Vec::from_iter(list_resolvers().filter(|&it| installed.is_routed(it)));
+    let resolvers = list_resolvers().chain(bypass.dns_upstreams.iter().copied());
+    let captured = Vec::from_iter(resolvers.filter(|&it| installed.is_routed(it)));
     let Some(addresses) = query_resolvers(&bypass.dns_socket.lock(), &captured, host) else {
         return bypass.host_cache.get_addresses(host_and_port).filter(|_| !captured.is_empty());
     };

@@ -11,7 +11,7 @@ use ipnet::Ipv4Net;
 use tokio_util::sync::CancellationToken;
 
 use super::boot::BootRecord;
-use super::bypass::get_dns_port;
+use super::bypass::{get_dns_port, list_dns_upstreams};
 use super::collisions::{Collisions, describe_collision};
 use super::conntrack::{
     Masquerades, delete_source_translations, list_connection_origins, list_masqueraded_connections,
@@ -134,7 +134,17 @@ impl Interface {
             abort_or_warn(|local, remote| node.ambiguous_pairs.contains(&(local, remote)));
         }
         self.legacy_state = Some(node.local.legacy);
-        let machine = self.read_machine()?;
+        let mut machine = self.read_machine()?;
+        // At state version 5, a resolver's packets would leave the tunnel.
+        if node.exclusions.is_some() {
+            for &address in list_dns_upstreams() {
+                let dependency =
+                    Dependency { kind: DependencyKind::Resolver, network: address.into() };
+                if let Err(index) = machine.dependencies.binary_search(&dependency) {
+                    machine.dependencies.insert(index, dependency);
+                }
+            }
+        }
         let Machine { installed, dependencies, links, .. } = &machine;
         let legacy_link = self.attach_legacy_link(&node, &machine)?;
         if let Addresses::Single(address) = node.local.addresses
@@ -378,6 +388,8 @@ impl Interface {
             get_table(&self.name),
             &Vec::from_iter(underlay_addresses),
             self.get_transit_name(),
+            // A start that is then refused must not stop a hub's forwarding.
+            !self.has_applied_snapshot,
         )
         .context("cannot add a routing rule")?;
         self.table.verify_table().context("cannot read the nftables rules")?;

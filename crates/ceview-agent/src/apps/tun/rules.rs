@@ -32,10 +32,12 @@ pub const SOCKET_MARK_MASK: u32 = 0xff;
 /// user ID 0, so only nftables stops a program of root that binds one of them.
 ///
 /// The packets that arrive on `transit_name` skip it, so that the hub of an old mesh keeps forwarding.
+/// With `keeps_transit`, such a rule for another interface stays.
 pub fn set_rules(
     table: u32,
     underlay_addresses: &[Ipv4Addr],
     transit_name: Option<&str>,
+    keeps_transit: bool,
 ) -> io::Result<()> {
     let is_local = || RuleAttribute::Iifname("lo".into());
     let marks = [RuleAttribute::FwMark(SOCKET_MARK), RuleAttribute::FwMask(SOCKET_MARK_MASK)];
@@ -63,15 +65,15 @@ pub fn set_rules(
             rule
         }));
     }
-    replace_rules(table, rules)
+    replace_rules(table, rules, keeps_transit)
 }
 
 pub fn delete_rules(table: u32) -> io::Result<()> {
-    replace_rules(table, Vec::new())
+    replace_rules(table, Vec::new(), false)
 }
 
 /// Adds before it deletes, so that no packet misses `table`.
-fn replace_rules(table: u32, rules: Vec<RuleMessage>) -> io::Result<()> {
+fn replace_rules(table: u32, rules: Vec<RuleMessage>, keeps_transit: bool) -> io::Result<()> {
     let mut request = RuleMessage::default();
     request.header.family = AddressFamily::Inet;
     let mut own_rules = Vec::new();
@@ -88,6 +90,8 @@ fn replace_rules(table: u32, rules: Vec<RuleMessage>) -> io::Result<()> {
             create_object(Message::NewRule(expected))?;
         }
     }
+    let is_external = |it: &_| matches!(it, RuleAttribute::Iifname(name) if name != "lo");
+    own_rules.retain(|rule| !(keeps_transit && rule.attributes.iter().any(is_external)));
     own_rules.into_iter().try_for_each(|rule| delete_object(Message::DelRule(rule)))
 }
 
