@@ -21,3 +21,13 @@ A machine can acknowledge a removal and be taken back while its peer is still of
 |---|---|
 | For a pair that filters the old mesh at both ends, `find_filtering_end` returns the end with the older acknowledgement | Built, and taken back. That test passed. But with one offline node, a removal was still `enforced` after 10 minutes and the next rule change still `queued`. One truck would stop all rule changes for a lease, throughout an adoption, which is worse than the bug. The wait also ends with that node's lease, after which it too can be taken back |
 | `remove-tun` refuses until the machine's peers have each removal | Not built. It needs a controller and a running agent, and a machine is taken back when those fail |
+
+## An agent without the old interface
+
+A model tester took a machine back, and then ran a userspace agent on it while WireGuard stayed up. Its node becomes `Absent` at once, so its acknowledgement closes a flow, although a peer that has been
+offline since before still accepts it on the old mesh. `a_removal_waits_for_the_offline_peer_of_a_machine_that_changes_to_a_userspace_agent` is expected to fail.
+
+| option | result |
+|---|---|
+| `is_unfiltered_machine` also holds for `Absent` | Built, and taken back. That test passed. But every node that never had the old mesh is `Absent` too, so a removal between such a live node and one offline machine was no longer complete, which holds the queue as above |
+| Store the generation at which each machine left, and wait only for the peers that lack it | Not built. It would be exact for enrolled peers, and needs a new table in the replicated state. Unenrolled machines would still reach that machine |
