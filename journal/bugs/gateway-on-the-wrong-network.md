@@ -42,10 +42,10 @@ A model tester found these.
 | symptom | cause | fix | test |
 |---|---|---|---|
 | After a port flap, the gateway moved to another VLAN for good, and a host there got a device's access | One answer identified the LAN, and the router had one IP and MAC address on both | Two MAC addresses have to answer. One suffices if the record has no second, or for a new interface with the name or MAC address of one that is gone | `a_gateway_does_not_move_to_another_network_of_the_same_router` |
-| A gateway without an interface claimed a new group. No standby had heard it, so none took over | A vacant group was claimed whatever the state of the LAN | It claims no vacant group of LAN devices while it has a `lan_error` | `a_gateway_without_an_interface_leaves_a_new_group_to_another` |
+| A gateway without an interface claimed a new group. No standby had heard it, so none took over | A vacant group was claimed whatever the state of the LAN | It claims no vacant group of LAN devices while it has a `lan_error` or no carrier | `a_gateway_without_an_interface_leaves_a_new_group_to_another`, `a_gateway_with_an_unplugged_lan_leaves_a_new_group_to_another` |
 | With no stored host, the gateway took the parent of its deleted VLAN for a renamed interface, for good | They share a MAC address | A renamed interface needs an address in the subnet | `a_gateway_does_not_take_the_parent_of_its_deleted_vlan_for_a_renamed_interface` |
 | The standby could not fetch the keys, once the kernel preferred the other network's route | The beacon's address and the TCP connection follow that route | Open. The right address in the beacon would not suffice, because the replies take the route too. Both sockets would have to follow the selected interface | `a_standby_gets_keys_from_a_gateway_that_routes_the_subnet_to_another_network` is expected to fail |
 
-The first three tests failed before the fixes.
+The tests of the first three rows failed before the fixes.
 
 **Cost.** A gateway that moves to another interface waits until two stored hosts are switched on. Two networks that share two hosts, or the only stored one, still look alike.

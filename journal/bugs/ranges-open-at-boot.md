@@ -37,3 +37,9 @@ and `a_start_without_tun_opens_the_ranges_that_the_boot_has_closed` is expected 
 
 Such a refused start still deleted `tun-interface`, so the next boot left the ranges open, as the same tester showed. The record is now deleted once the listeners are bound.
 `the_boot_after_a_refused_start_without_tun_closes_the_ranges` failed before that.
+
+## A machine that filters an old mesh
+
+A model tester showed that `close-ranges` left such a machine open to denied datagrams on the old interface, and stopped a hub's forwarding, until the agent ran. It installed only routes. The record now
+names that interface, and the command also installs the agent's nftables table for it, and the hub's routing rule. `a_filtering_hub_forwards_and_receives_nothing_between_a_boot_and_its_agent` failed
+before that. A firewall service that flushes the ruleset later in the boot deletes the table, until the agent restores it.

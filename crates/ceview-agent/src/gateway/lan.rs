@@ -59,6 +59,8 @@ pub(super) struct Lan {
     heard_hosts: Mutex<BTreeMap<Ipv4Addr, MacAddress>>,
     /// [`Selection::error`] of the last selection.
     interface_error: Mutex<Option<String>>,
+    /// That of the interface at the last selection.
+    has_carrier: AtomicBool,
 }
 
 impl Lan {
@@ -112,6 +114,7 @@ impl Lan {
             mtu: AtomicUsize::new(usize::MAX),
             heard_hosts: Mutex::default(),
             interface_error: Mutex::default(),
+            has_carrier: AtomicBool::new(false),
         }
     }
 
@@ -156,6 +159,11 @@ impl Lan {
         self.interface_error.lock().clone()
     }
 
+    /// Returns whether the last selection has found an interface with a carrier, and no error.
+    pub fn is_usable(&self) -> bool {
+        self.has_carrier.load(Ordering::Relaxed) && self.interface_error.lock().is_none()
+    }
+
     fn set_interface_error(&self, error: Option<String>) {
         if let Some(error) = &error {
             log_limited!(warn, "--gateway {}: {error}", self.router_address);
@@ -174,6 +182,8 @@ impl Lan {
     }
 
     fn apply_selection(&self, Selection { interface, error }: Selection) -> io::Result<()> {
+        let has_carrier = interface.as_ref().is_some_and(|it| it.has_carrier);
+        self.has_carrier.store(has_carrier, Ordering::Relaxed);
         let current = self.get_link();
         let current_index = current.map(|it| it.ifindex());
         if let Some(interface) = interface.filter(|it| Some(it.link.ifindex()) != current_index) {

@@ -47,7 +47,7 @@ pub(super) struct Interface {
     pub link: LinkAddr,
     /// Its address in the smallest subnet that contains the router address.
     pub subnet: Option<Ipv4Net>,
-    has_carrier: bool,
+    pub has_carrier: bool,
 }
 
 pub(super) struct Selection {

@@ -250,9 +250,10 @@ impl Supervisor {
                 status.claimed_groups.push(index);
             }
             // No standby takes a group from a gateway that it has never heard.
-            let lacks_lan = context.router.as_ref().is_none_or(|router| {
-                group.active_gateway.is_none() && router.lan.get_interface_error().is_some()
-            });
+            let lacks_lan = context
+                .router
+                .as_ref()
+                .is_none_or(|router| group.active_gateway.is_none() && !router.lan.is_usable());
             if lacks_lan && group.clients.is_empty() {
                 status.claimed_groups.retain(|&it| it != index);
             }

@@ -833,3 +833,25 @@ fn a_refused_start_of_the_hub_keeps_its_forwarding() {
         north.connect(south, 7);
     }
 }
+
+#[test]
+#[ignore = "needs root, nftables, wireguard-go and wireguard-tools"]
+fn a_filtering_hub_forwards_and_receives_nothing_between_a_boot_and_its_agent() {
+    let OldMesh { machines: [hub, north, south], testbed, sites: _sites } = &start_old_mesh();
+    let mut agent = hub.start_agent(testbed, &[]);
+    testbed.run_json("adopt --staged");
+    wait_until(|| agent.data_directory.join("tun-interface").exists(), |&exists| exists);
+    agent.kill();
+    let (program, directory) = (env!("CARGO_BIN_EXE_ceview"), &agent.data_directory);
+    hub.run(&format!(
+        "ip link delete ceview0 && {program} remove-tun && {program} close-ranges --data-dir {directory:?}"
+    ));
+    let receiver = hub.namespace.run(|| UdpSocket::bind(("0.0.0.0", DENIED_PORT))).unwrap();
+    let sender = north.namespace.run(|| UdpSocket::bind("0.0.0.0:0")).unwrap();
+    sender.send_to(b"denied", ("10.10.0.1", DENIED_PORT)).unwrap();
+    north.connect(south, 7);
+    receiver.set_nonblocking(true).unwrap();
+    assert_eq!(receiver.recv(&mut [0; 8]).map_err(|it| it.kind()), Err(ErrorKind::WouldBlock));
+    hub.namespace.run(|| agent.restart());
+    wait_for_echo(&north.namespace, "10.10.0.1:7");
+}

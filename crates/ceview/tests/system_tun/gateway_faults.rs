@@ -1188,3 +1188,24 @@ fn a_tun_gateway_receives_from_a_client_whose_underlay_address_is_in_the_range()
     );
     assert!(counters.contains("10.10.200.7 counter packets 1"), "the datagram is dropped");
 }
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn a_gateway_with_an_unplugged_lan_leaves_a_new_group_to_another() {
+    let fixture = Fixture::start();
+    let namespace = fixture.site.add_host("192.168.1.11");
+    let token = fixture.testbed.cluster.create_token(&fixture.site.gateway_tag);
+    let options = ["--listen", "0.0.0.0:0", "--token", &token, "--gateway", "192.168.77.2"];
+    let first = namespace.run(|| {
+        run_script(
+            "ip link add name lan up type veth peer name unplugged
+             ip address add 192.168.77.11/24 dev lan",
+        );
+        fixture.testbed.cluster.spawn_agent("first", &options)
+    });
+    first.wait_until_forwarding();
+    let _devices = fixture.add_printer_and_camera();
+    first.wait_for_status(|it| it["gateway"]["groups"][0].is_object());
+    let _second = fixture.site.add_gateway(&fixture.testbed, "second", "192.168.1.12");
+    fixture.wait_for_server_connection("printer");
+}

@@ -1,7 +1,8 @@
 //! Closes the mesh's ranges between a boot and the agent's start, when the kernel has no routes yet (R27).
 //!
 //! The ranges come from the node's store, which has each one before a program can use it. A file in
-//! the data directory records that `--tun` has routed them, and under which interface name.
+//! the data directory records that `--tun` has routed them, and under which interface name. Its
+//! second line names the interface of an old mesh that the node filters.
 
 use std::io::ErrorKind;
 use std::net::Ipv4Addr;
@@ -12,7 +13,9 @@ use anyhow::Context;
 use ceview_model::Addresses;
 use ceview_node::StoredNode;
 
+use super::firewall::build_legacy_ruleset;
 use super::links::{list_links, set_alias};
+use super::nftables::Table;
 use super::plan::{AddressSpace, Configuration, Target};
 use super::routing::{Routing, get_table};
 use super::rules::set_rules;
@@ -70,6 +73,14 @@ impl BootRecord {
     }
 
     pub fn read_name(&self) -> std::io::Result<Option<String>> {
+        Ok(self.read_contents()?.map(|it| it.lines().next().unwrap_or_default().into()))
+    }
+
+    fn read_transit_name(&self) -> Option<String> {
+        self.read_contents().ok()??.lines().nth(1).map(String::from)
+    }
+
+    fn read_contents(&self) -> std::io::Result<Option<String>> {
         match std::fs::read_to_string(&self.path) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
             result => result.map(Some),
@@ -102,9 +113,16 @@ impl BootRecord {
 
     /// Deletes the record if `interface_name` is `None`. A node also runs on a disk that takes no writes.
     pub fn set_name(&self, interface_name: Option<&str>) {
-        let result = match interface_name {
-            _ if self.read_name().is_ok_and(|it| it.as_deref() == interface_name) => Ok(()),
-            Some(name) => write_data_file(&self.path, name.as_bytes()),
+        self.set_names(interface_name, None);
+    }
+
+    /// Like [`Self::set_name`]. `transit_name` is the interface of an old mesh that is not retired.
+    pub fn set_names(&self, interface_name: Option<&str>, transit_name: Option<&str>) {
+        let contents = interface_name
+            .map(|name| transit_name.map_or(name.into(), |transit| format!("{name}\n{transit}")));
+        let result = match &contents {
+            _ if self.read_contents().is_ok_and(|it| it == contents) => Ok(()),
+            Some(contents) => write_data_file(&self.path, contents.as_bytes()),
             None => std::fs::remove_file(&self.path),
         };
         if let Err(error) = result {
@@ -141,9 +159,16 @@ pub fn close_ranges(data_directory: &Path) -> anyhow::Result<()> {
             .extend(routes.into_iter().filter(|&(_, target)| target == Target::Underlay));
         expected.fallbacks.extend(fallbacks);
     }
+    // As while the agent is stopped, the machine receives nothing on an old mesh, and a hub forwards within it.
+    let transit_name = record.read_transit_name();
+    let guard_result = transit_name.as_deref().map_or(Ok(()), |transit_name| {
+        Table::new_legacy(&name).install_ruleset(build_legacy_ruleset(transit_name, true))
+    });
+    let transit_name = transit_name.as_deref().filter(|_| guard_result.is_ok());
     routing
         .apply_difference(&installed, &expected)
-        .and_then(|()| set_rules(get_table(&name), &[], None, false))
+        .and_then(|()| set_rules(get_table(&name), &[], transit_name, false))
+        .and(guard_result)
         .context("cannot close the mesh's ranges, which needs CAP_NET_ADMIN")
 }
 

@@ -170,7 +170,7 @@ impl Interface {
         if let Some(record) = &self.boot_record {
             // Until a node filters an old mesh, a reboot returns its programs to that mesh.
             let uses_old_mesh = self.legacy_link.is_some() && self.is_observing();
-            record.set_name((!uses_old_mesh).then_some(&self.name));
+            record.set_names((!uses_old_mesh).then_some(&self.name), self.get_transit_name());
         }
         self.guard_legacy_link()
             .context("cannot install the nftables rules for --legacy-interface")?;
