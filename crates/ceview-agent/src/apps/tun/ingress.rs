@@ -13,10 +13,11 @@ use libc::{
     BPF_ABS, BPF_B, BPF_H, BPF_IND, BPF_JA, BPF_JEQ, BPF_JGE, BPF_JMP, BPF_JSET, BPF_K, BPF_LD,
     BPF_LDX, BPF_MSH, BPF_RET, BPF_W,
 };
-use netlink_packet_core::{DefaultNla, NLM_F_CREATE, NLM_F_EXCL};
+use netlink_packet_core::{DefaultNla, NLM_F_CREATE, NLM_F_EXCL, Nla};
 use netlink_packet_route::RouteNetlinkMessage as Message;
 use netlink_packet_route::tc::{
-    TcAttribute, TcBpfFlags, TcFilterBpf, TcFilterBpfOption, TcHandle, TcMessage, TcOption,
+    TcAttribute, TcBpfFlags, TcFilterBpf, TcFilterBpfOption, TcHandle, TcHeader, TcMessage,
+    TcOption,
 };
 use netlink_sys::protocols::NETLINK_ROUTE;
 
@@ -74,6 +75,11 @@ impl IngressFilter {
         Self { handle: get_table(interface_name).into() }
     }
 
+    /// Returns whether `header` is that of this filter, on any interface.
+    pub fn matches_header(&self, header: &TcHeader) -> bool {
+        header.handle == self.handle && header.info >> 16 == FILTER_PRIORITY
+    }
+
     /// Makes the interface `link_index` drop the packets for exactly `addresses`, and those of
     /// `source_rule`.
     pub fn set_filter(
@@ -113,6 +119,26 @@ impl IngressFilter {
             }
         }
         Ok(())
+    }
+
+    /// Returns the [`SourceRule::dns_port`] of an installed filter.
+    pub fn find_dns_port(&self) -> Option<u16> {
+        let links = list_links().ok()?;
+        links.iter().filter_map(|it| self.read_options(it.index).ok()?).flatten().find_map(
+            |option| {
+                let TcOption::Bpf(TcFilterBpfOption::Other(option)) = option else { return None };
+                let mut program = vec![0; option.value_len()];
+                option.emit_value(&mut program);
+                // No other operand starts with that port, because 0.0.0.0/8 has no host.
+                program.chunks_exact(INSTRUCTION_BYTES).find_map(|instruction| {
+                    let (code, operand) = (instruction.first_chunk()?, instruction.last_chunk()?);
+                    let (code, ports) = (u16::from_ne_bytes(*code), u32::from_ne_bytes(*operand));
+                    (u32::from(code) == BPF_JMP | BPF_JEQ | BPF_K
+                        && ports >> 16 == u32::from(DNS_PORT))
+                    .then_some(ports as u16)
+                })
+            },
+        )
     }
 
     fn read_options(&self, link_index: u32) -> io::Result<Option<Vec<TcOption>>> {
