@@ -14,12 +14,12 @@
 **Fix.** Before a node erases a retired key, that key signs its retirement and the recovery epoch. The node stores the signature, and sends it in the new
 message `0x8c`. The dialing node checks it with the public key that it dials, and ignores the cookie. A replay states nothing false.
 
-The signature has the format of XEd25519. AWS-LC computes the nonce's point and verifies. It signs only with a key from a seed, so `signature.rs` adds
-the arithmetic modulo the group order and the conversion of the public key. Nobody but its author has reviewed that code.
+The signature has the format of XEd25519. `curve25519-dalek` does its arithmetic, and AWS-LC verifies it as an Ed25519 signature.
+`dropping_a_key_that_has_signed_leaves_no_scalar_in_memory` checks the erasure.
 
 | option | why not |
 |---|---|
-| `curve25519-dalek` | a new dependency of the agent-only binary, which is at its size limit |
+| our own modular arithmetic, in commit a59c359f | it avoided a dependency, but handled a private key in unreviewed code. With the library, the agent-only binary has 9,971,016 of its 10,000,000 bytes |
 | a signature by the identity key, or a hash commitment | peers hold neither, so each peer record would grow |
 | a MAC for each cut-off peer | [tried](cut-off-notice-is-lost.md#an-attempt-at-the-rest): the answering node cannot tell who dials |
 

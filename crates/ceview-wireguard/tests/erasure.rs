@@ -11,6 +11,7 @@ use ceview_wireguard::{
     EphemeralSource, Initiator, PrivateKey, Responder, SessionIndex, Timestamp, TransportHeader,
     get_datagram_size,
 };
+use curve25519_dalek::{MontgomeryPoint, Scalar};
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
 
 /// 32 random bytes have fewer distinct values with a probability below 10^-9.
@@ -70,4 +71,32 @@ fn dropping_a_handshake_and_its_session_leaves_no_key_in_memory() {
     };
     assert_eq!(find_secrets(before), [true, false, true]);
     assert_eq!(find_secrets(after), [false, false, false]);
+}
+
+/// The padding keeps the frames of the search from overwriting those of the signature.
+#[inline(never)]
+fn sign_below_padding(key: &PrivateKey) {
+    let padding = [0_u8; 256 << 10];
+    std::hint::black_box((&padding, key.sign_message(b"statement")));
+}
+
+#[test]
+fn dropping_a_key_that_has_signed_leaves_no_scalar_in_memory() {
+    let key = PrivateKey::generate();
+    let public_key = key.public_key();
+    sign_below_padding(&key);
+
+    let before = list_inverted_candidates();
+    drop(key);
+    let after = list_inverted_candidates();
+
+    // Signing also derives the reduced scalar and its negation, which have the same public key.
+    let has_secret = |candidates: HashSet<[u8; 32]>| {
+        candidates.iter().map(|inverted| inverted.map(|byte| !byte)).any(|bytes| {
+            MontgomeryPoint::mul_base(&Scalar::from_bytes_mod_order(bytes)).0 == public_key.0
+                || PrivateKey::from_bytes(bytes).public_key() == public_key
+        })
+    };
+    assert!(has_secret(before));
+    assert!(!has_secret(after));
 }
