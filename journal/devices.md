@@ -78,3 +78,13 @@ A takeover of one device takes 0.52 to 0.69 s, nearly all of it the 0.6 s withou
 
 The model check has no gateway. The simulation has two, whose claims a script decides (`simulation/devices.rs`), and `tools/promise_check/devices.py`
 kills real ones. Neither has a handover of copies, which has [a model check of its own](client-key-retirement.md#the-handover-of-copies) and system tests.
+
+## `live` while a device is switched off
+
+`live` says that a node holds a lease and acknowledges changes, and a device's node does both while the device is off. No change was built, so this is an argument and not an attempt.
+
+| option | problem |
+|---|---|
+| List a silent device as `offline` | The gates, forecasts and deadlines treat `offline` as a node that enforces no new rules, which would be the wrong answer instead. A new client is silent until it has its file, and scripts load that once it is `live` |
+| Stop a silent device's node | Its first packet would wait for a lease, and fail in an outage |
+| A separate field | It would be right, and is a new feature: the gateway has to probe each device all the time, and each sleeping phone becomes a log entry. `ceview doctor --node NAME` asks for the same on demand |

@@ -54,3 +54,8 @@ A stream under a one-way rule stopped at a takeover, because the new gateway did
 | Ask the peer, as for TCP | No socket confirms the answer, so a peer could call any datagram a reply and reach any port of the device |
 | Tickets that the peers keep | Their times belong to one machine's boot, and each flow would cost its peer a message |
 | **The mirror has each device's newest 32 UDP flows** | Chosen. The active gateway already reads every node once a second. A flow of the last second is still lost |
+
+## A metered gateway's uplink
+
+A gateway whose devices are idle gets no event when its uplink fails, and a peer's first packet does not reach it. To notice that within 2 s, it has to exchange a datagram about every second, which is
+15 MB a day at 90 bytes each way. Probes that only follow unanswered traffic would help the devices' own connections. They were not built, because a one-way stream is unanswered all day.
