@@ -1,34 +1,21 @@
 # A reset precedes the retransmission of a complete stream
 
-**Found by** a model, in an earlier review.
+**Found by** a model, in an earlier review. **Open.**
 
 **Symptom.** An application writes a stream, shuts down and aborts. The mesh loses a segment, but delivers the FIN. The reader writes and shuts down, and gets a truncated stream and a reset.
 
 **Cause.** The sender's agent has discarded the reader's bytes, and its own FIN has left. It resets at once, because no reset can follow the exchange of FINs.
 
-**Fix.** A proxied stream sends its FIN across the mesh only once its data is acknowledged. Until then a reset can replace the FIN, so it need not precede a
-retransmission. Two things bound the cost:
-
-- The FIN does not wait once the peer's stream has been read to its end, because nothing can be discarded then. That covers the response to a half-closed request.
-- The stack repeats one byte behind the data. A peer acknowledges that at once, instead of after its delay of 10 ms (smoltcp) or at least 40 ms (Linux).
-
-Streams of the Rust API are unchanged, unless they call `delay_fin`.
-
-| rejected | why |
+| attempt | result |
 |---|---|
-| delay the reset until the data is acknowledged | tried: the reader gets every byte and then a clean end, which hides the loss of its own bytes |
-| send the FIN at once, and omit it from retransmissions | not built. Linux keeps a FIN that arrives early. With smoltcp, a FIN that had arrived would lose the reset that reports the loss |
+| delay the reset until the data is acknowledged | The reader gets every byte and then a clean end, which hides the loss of its own bytes. That is worse |
+| send a FIN across the mesh only once the data before it is acknowledged (commit a59c359f) | The test passes, and the end of a stream comes one round trip later: 75 ms instead of 25 ms at a round trip of 50 ms. But it breaks plain use, as follows |
 
-**Cost.** One round trip before the end of a stream, and up to three short packets. The data is not delayed. A failure within that round trip resets a stream that would have been complete.
-These are the times from a write of 1,000 bytes and its shutdown to the reader's end of stream, in virtual time, at a round trip of 50 ms and with 500 seeds for each lossy link:
+A model reviewer found that the delay changes who closes first. A client that knows the length of a response closes before the server's FIN arrives, and so gets the TIME-WAIT state: 60 of 60
+connections, against none before. Above about 470 connections a second to one port, a kernel client runs out of ports. At a round trip of 4 ms, 7,061 connects failed after 28,778 had succeeded,
+whereas the earlier build served all 44,800.
 
-| link | before: median, p90, p99 | after |
-|---|---|---|
-| no loss | 25 ms | 75 ms |
-| no loss, and the reader has shut down | 25 ms | 25 ms |
-| 5% loss | 25, 213, 585 ms | 75, 200, 575 ms |
-| 5% loss, and up to 5 ms of jitter | 230, 355, 639 ms | 92, 230, 587 ms |
+That is worse than this bug, which takes three coincidences and ends in a reset, so both attempts were undone. Delaying the FIN only after a retransmission or a large transfer would leave the bug for a short stream whose first
+segment is lost.
 
-The last row probably gains because a FIN can no longer overtake its data, which makes smoltcp drop it. `cargo test -p ceview-stack --test tcp delayed_fin -- --nocapture` prints the figures.
-
-**Tests.** `stream_with_a_lost_segment_survives_a_reader_that_writes_after_the_abort`, which was an expected failure, and the two tests `delayed_fin_costs_one_round_trip_…`.
+**Test.** `stream_with_a_lost_segment_survives_a_reader_that_writes_after_the_abort` is expected to fail.

@@ -53,10 +53,6 @@ pub(super) struct SocketAdapter {
     /// The application has closed its direction, and smoltcp does not know yet.
     is_close_pending: bool,
     is_fin_withheld: bool,
-    /// See [`Self::delay_fin`].
-    is_fin_delayed: bool,
-    /// The byte that requests the acknowledgement for a delayed FIN has been sent.
-    has_requested_ack: bool,
     /// The next SYN has to start after this number, at which an earlier connection of the peer ends.
     former_end: Option<TcpSeqNumber>,
     has_restarted_handshake: bool,
@@ -76,8 +72,6 @@ impl SocketAdapter {
             next_challenge_at: now,
             is_close_pending: false,
             is_fin_withheld: false,
-            is_fin_delayed: false,
-            has_requested_ack: false,
             former_end: None,
             has_restarted_handshake: false,
         }
@@ -109,24 +103,13 @@ impl SocketAdapter {
         if self.is_fin_withheld {
             return;
         }
-        let has_unsent_data = self.has_unsent_data();
+        let sent_length =
+            self.recovery.get_unacknowledged_range().map_or(0, |it| it.end - it.start);
         let socket = self.engine.get_socket_mut();
-        let awaits_ack = self.is_fin_delayed && socket.may_recv() && socket.send_queue() > 0;
-        self.is_close_pending = socket.may_send() && (has_unsent_data || awaits_ack);
+        self.is_close_pending = socket.may_send() && socket.send_queue() > sent_length;
         if !self.is_close_pending {
             socket.close();
         }
-    }
-
-    /// Makes the FIN wait for the acknowledgement of all data, until the peer's stream is read to its end.
-    pub fn delay_fin(&mut self) {
-        self.is_fin_delayed = true;
-    }
-
-    fn has_unsent_data(&self) -> bool {
-        let sent_length =
-            self.recovery.get_unacknowledged_range().map_or(0, |it| it.end - it.start);
-        self.get_socket().send_queue() > sent_length
     }
 
     pub fn is_close_pending(&self) -> bool {
@@ -389,17 +372,6 @@ impl SocketAdapter {
             output.push(self.refresh_acknowledgement(packet));
         }
         while output.len() < max_count && self.transmit_next_packet(output, now) {}
-        // A peer delays the acknowledgement of new data by up to 200 ms, but not that of a repeated byte.
-        if is_open
-            && output.len() < max_count
-            && self.is_close_pending
-            && !self.has_requested_ack
-            && !self.has_unsent_data()
-        {
-            self.has_requested_ack = true;
-            output
-                .extend(self.recovery.copy_first_byte().map(|it| self.refresh_acknowledgement(it)));
-        }
     }
 
     /// Appends a SYN that starts after `former_end`. smoltcp chooses the number at random, so every

@@ -355,10 +355,6 @@ impl Connection {
         }
     }
 
-    pub fn delay_fin(&mut self) {
-        self.adapter.delay_fin();
-    }
-
     pub fn withhold_fin(&mut self) -> bool {
         self.adapter.withhold_fin()
     }

@@ -347,11 +347,6 @@ impl Recovery {
         extract_byte(&first.packet, Some(first.start))
     }
 
-    /// Returns a segment with the first unacknowledged byte. The first segment must have data.
-    pub fn copy_first_byte(&self) -> Option<Vec<u8>> {
-        self.segments.front().map(|first| extract_byte(&first.packet, Some(first.start)))
-    }
-
     fn retransmit_segment(&mut self, index: usize, now: Instant) -> Vec<u8> {
         self.record_retransmission(index, now);
         self.segments[index].packet.clone()

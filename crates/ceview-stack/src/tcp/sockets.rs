@@ -199,13 +199,6 @@ impl TcpStream {
         poll_fn(|context| self.stack.lock().tcp.get_connection(self.id).poll_notice(context)).await
     }
 
-    /// Makes a later shutdown send its FIN only once the peer has acknowledged the data, so that
-    /// [`Self::withhold_fin`] succeeds while any data can need a retransmission. That costs up to one round
-    /// trip. A FIN does not wait once the peer's stream has been read to its end.
-    pub fn delay_fin(&self) {
-        self.update_connection(Connection::delay_fin);
-    }
-
     /// Sends the buffered data without a FIN, also after a shutdown, and makes a drop reset the
     /// connection. Returns `false`, and changes nothing, if the FIN may already have been sent.
     pub fn withhold_fin(&self) -> bool {
