@@ -49,3 +49,6 @@ A model tester found these.
 The tests of the first three rows failed before the fixes.
 
 **Cost.** A gateway that moves to another interface waits until two stored hosts are switched on. Two networks that share two hosts, or the only stored one, still look alike.
+
+A model reviewer then found that a gateway without a carrier gave no reason for claiming no group. It now reports that as its `lan_error` while a group has no active gateway, which
+`a_gateway_with_an_unplugged_lan_leaves_a_new_group_to_another` waits for.

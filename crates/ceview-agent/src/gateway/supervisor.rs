@@ -383,7 +383,12 @@ impl Supervisor {
         }
         let lan = self.nodes.context.router.as_ref().map(|it| &it.lan);
         let router_address = lan.map(|it| it.router_address);
-        let lan_error = lan.and_then(|it| it.get_interface_error());
+        let has_vacant_group = self.iter_groups().any(|(group, _)| group.active_gateway.is_none());
+        let lan_error = lan.and_then(|lan| {
+            let lacks_carrier = has_vacant_group && !lan.is_usable();
+            let error = || lacks_carrier.then(|| "the LAN's interface has no carrier".into());
+            lan.get_interface_error().or_else(error)
+        });
         let mut devices = join_all(devices).await;
         devices.sort_by(|a, b| (a.error.is_none(), &a.name).cmp(&(b.error.is_none(), &b.name)));
         GatewayState { router_address, endpoint: self.endpoint.clone(), groups, devices, lan_error }

@@ -1205,7 +1205,7 @@ fn a_gateway_with_an_unplugged_lan_leaves_a_new_group_to_another() {
     });
     first.wait_until_forwarding();
     let _devices = fixture.add_printer_and_camera();
-    first.wait_for_status(|it| it["gateway"]["groups"][0].is_object());
+    first.wait_for_status(|it| it["gateway"]["lan_error"] == "the LAN's interface has no carrier");
     let _second = fixture.site.add_gateway(&fixture.testbed, "second", "192.168.1.12");
     fixture.wait_for_server_connection("printer");
 }
