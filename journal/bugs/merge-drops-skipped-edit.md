@@ -10,4 +10,7 @@ with the policy that still allowed the flow.
 **Fix.** A merge is also refused if its recorded base has a skipped edit of the same operator that was undone. The refusal names the `--base` that submits it again.
 It needs the record of that change, so it ends once the change is no longer retained.
 
-**Test.** `a_merge_drops_no_skipped_edit_that_was_undone`.
+A second model tester found that this also refused a file whose author had corrected her own skipped edit, although all of the file was in force. The merge is
+now accepted if the version that started has every entry that the skipped versions up to the base added, and none that they removed.
+
+**Tests.** `a_merge_drops_no_skipped_edit_that_was_undone` and `a_merge_is_refused_only_for_a_skipped_edit_that_its_base_still_has`.

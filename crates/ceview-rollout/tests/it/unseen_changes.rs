@@ -306,3 +306,24 @@ fn a_merge_drops_no_skipped_edit_that_was_undone() {
         fleet.mesh.check_aborted_base(skipped_id, "ada").unwrap();
     }
 }
+
+#[test]
+fn a_merge_is_refused_only_for_a_skipped_edit_that_its_base_still_has() {
+    // The second of two skipped versions, the ports that their successor adds, and the verdict.
+    for (base, kept, is_refused) in
+        [("1 3", "1 3", false), ("1 2 3", "1 3", true), ("1 3", "1", true)]
+    {
+        let mut fleet = Fleet::new_site();
+        apply_text(&mut fleet, "ada", &render_grants("1 9"));
+        fleet.run_for(std::time::Duration::from_secs(1));
+        ["server-1", "scanner-1"].iter().for_each(|name| fleet.take_offline(name));
+        apply_text(&mut fleet, "ada", &render_grants("1"));
+        apply_text(&mut fleet, "bo", &render_grants("1 2"));
+        let base_id = apply_text(&mut fleet, "bo", &render_grants(base));
+        apply_text(&mut fleet, "ada", &render_grants(&format!("{kept} 9")));
+        fleet.run_for(std::time::Duration::from_secs(1));
+        assert!(fleet.mesh.get_change(base_id).unwrap().skip.is_some());
+        let result = fleet.mesh.check_aborted_base(base_id, "bo");
+        assert_eq!(result.is_err(), is_refused, "base={base} kept={kept}");
+    }
+}
