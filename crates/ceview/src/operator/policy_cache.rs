@@ -12,9 +12,11 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use ceview_api::{BaseRecord, Client, Config, KnownPolicy};
+use ceview_policy::Policy;
 use serde::{Deserialize, Serialize};
 
 use crate::exit::Failure;
+use crate::operator::input::read_policy;
 use crate::options::GlobalOptions;
 
 const FORMAT_VERSION: u32 = 1;
@@ -108,11 +110,15 @@ impl PolicyCache {
     }
 
     /// Fails if the base of `file` belongs to another part than the command's. Its contents do not always
-    /// show that, and controllers of earlier releases do not check them.
+    /// show that, and controllers of earlier releases do not check them. They do check a declared part.
     pub fn check_base_part(&self, file: &Path) -> Result<(), Failure> {
         let Some(key) = to_cache_key(file) else { return Ok(()) };
         let part = self.content.base_parts.get(&key);
         let Some(part) = part.filter(|it| **it != self.part) else { return Ok(()) };
+        let policy = read_policy(file).ok().and_then(|text| Policy::parse(&text).ok());
+        if policy.is_some_and(|it| it.get_declared_part().is_some()) {
+            return Ok(());
+        }
         let origin = if self.content.read_paths.contains(&key) {
             "was read from"
         } else {
@@ -122,7 +128,10 @@ impl PolicyCache {
             "{file:?} {origin} part {part}, and the command is for part {}",
             self.part
         ))
-        .with_help(format!("give --part {part}, or --part {} to apply it there", self.part)))
+        .with_help(format!(
+            "give --part {part}, or --force to apply the file to part {}",
+            self.part
+        )))
     }
 
     pub fn find_base_checksum(&self, file: &Path) -> Option<u32> {

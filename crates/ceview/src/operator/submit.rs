@@ -179,10 +179,7 @@ pub fn submit_change(
             arguments.guards;
         let file = arguments.policy_file.as_deref();
         let cache = file.and_then(|_| PolicyCache::load(options, client)).zip(file);
-        if !force
-            && options.part.is_none()
-            && let Some((cache, file)) = &cache
-        {
+        if !force && let Some((cache, file)) = &cache {
             cache.check_base_part(file)?;
         }
         let base = cache.as_ref().and_then(|(cache, file)| cache.find_base(file));
@@ -287,7 +284,7 @@ pub fn submit_changes(
     })
 }
 
-fn get_change(outcome: Outcome) -> Result<Change, ClientError> {
+pub fn get_change(outcome: Outcome) -> Result<Change, ClientError> {
     outcome.change.ok_or_else(|| ClientError::Response("it names no change".into()))
 }
 

@@ -331,6 +331,11 @@ fn undeclared_file_of_a_part_does_not_replace_main() {
     for option in ["", "--config ci.toml"] {
         cluster.refuse(&format!("policy apply fleet.hujson {option}"), 1, "--part fleet");
     }
+    // Neither command has `--if-match`.
+    for verb in ["check", "diff"] {
+        let advice = "use `ceview policy apply` with --if-match";
+        cluster.refuse(&format!("policy {verb} fleet.hujson"), 1, advice);
+    }
     cluster.run_expecting_success("policy apply fleet.hujson --part fleet --config ci.toml");
     cluster.refuse("policy apply fleet.hujson --part main", 1, "may belong to part fleet");
     download_policy(&cluster, "--part fleet");
@@ -348,4 +353,19 @@ fn a_file_that_was_applied_to_a_part_does_not_replace_main() {
     cluster.run_expecting_success("policy apply fleet.hujson --part fleet");
     cluster.write_file("fleet.hujson", render_policy(&[moved, ("tag:dock", "tag:db", "tcp:2")]));
     cluster.refuse("policy apply fleet.hujson", 1, "has its base in part fleet");
+}
+
+#[test]
+fn a_file_with_a_base_replaces_another_part_only_if_it_declares_that_or_is_forced() {
+    let cluster = Cluster::start(1);
+    for (part, source) in [("fleet", "tag:truck"), ("ops", "tag:admin")] {
+        cluster.run_expecting_success(&format!("policy part create {part} --dst tag:telemetry"));
+        cluster.apply_grants(&[(source, "tag:telemetry", "tcp:1")], &format!("--part {part}"));
+    }
+    let grants = [("tag:truck", "tag:telemetry", "tcp:2")];
+    cluster.write_file("fleet.hujson", render_policy(&grants));
+    cluster.refuse("policy apply fleet.hujson --part ops", 1, "has its base in part fleet");
+    cluster.run_expecting_success("policy apply fleet.hujson --part ops --force --dry-run");
+    cluster.write_file("fleet.hujson", crate::cluster::render_part("ops", &grants));
+    cluster.run_expecting_success("policy apply fleet.hujson --part ops");
 }

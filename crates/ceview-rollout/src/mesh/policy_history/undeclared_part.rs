@@ -56,7 +56,7 @@ impl Mesh {
             "the policy has no \"part\", may belong to part {other}, and would remove entries of part {selected}"
         ))
         .with_help(format!(
-            "give --part {other}; if it is meant for {selected}, {declaration}give --if-match {}",
+            "give --part {other}; if it is meant for {selected}, {declaration}use `ceview policy apply` with --if-match {}",
             self.get_saved_policy().0
         )))
     }
