@@ -8,8 +8,8 @@ use ceview_api::{AddressMap, AddressMove, Collision, FlowChange, FlowDiff, NodeS
 use ceview_model::{Addresses, ChangeId, NodeId};
 use ceview_policy::diff_texts;
 use ceview_rollout::{
-    Action, ChangeKind, ChangeState, Command, Entry, Hold, Mesh, OpenFlow, PartSummary,
-    PendingResponse, Progress, Refusal, Reply, Request, ResponseKind, Stamp,
+    Action, ChangeKind, ChangeState, Command, Entry, Hold, Mesh, NodeSelection, OpenFlow,
+    PartSummary, PendingResponse, Progress, Refusal, Reply, Request, ResponseKind, Stamp,
 };
 
 use super::context::get_unix_ms;
@@ -26,7 +26,8 @@ use super::progress::{
 pub fn preview_request(before: &Mesh, request: Request) -> Result<Preview, Refusal> {
     let Action::ApplyPolicy(change) = &request.action else {
         let flows = diff_requested_flows(before, &request.action)?;
-        return Ok(Preview { flows, ..simulate_request(before, request)? });
+        let holds_queue = check_stage_end(before, &request).is_some();
+        return Ok(Preview { flows, holds_queue, ..simulate_request(before, request)? });
     };
     let ended = end_staged_change(before)?;
     let before = ended.as_ref().unwrap_or(before);
@@ -43,7 +44,7 @@ pub fn preview_request(before: &Mesh, request: Request) -> Result<Preview, Refus
 fn end_staged_change(mesh: &Mesh) -> Result<Option<Mesh>, Refusal> {
     let Some(id) = mesh.find_staged_change() else { return Ok(None) };
     let mut copy = mesh.clone();
-    let advance = Action::Advance { id, selection: ceview_rollout::NodeSelection::All };
+    let advance = Action::Advance { id, selection: NodeSelection::All };
     // Each of these is refused if the change is past it.
     for action in [Action::StartChange(id), advance, Action::Confirm(id)] {
         copy = apply_to_copy(&copy, Request::new(0, "dry run", action)).map_or(copy, |it| it.0);
@@ -256,6 +257,33 @@ pub fn predict_rollback_release(mesh: &Mesh, target_id: ChangeId) -> Result<bool
     let (after, Some(id)) = apply_to_copy(mesh, request)? else { return Ok(false) };
     Ok(after.get_change(id)?.state != ChangeState::Queued
         && !predict_stragglers(&after, id, ChangeKind::Policy).open_flows.iter().any(holds_queue))
+}
+
+/// Returns a warning if `request` is the last step of a staged change, and keeps later changes queued
+/// because it removes a flow between two offline nodes.
+pub fn check_stage_end(mesh: &Mesh, request: &Request) -> Option<String> {
+    let (Action::Advance { id, selection: NodeSelection::All }
+    | Action::Confirm(id)
+    | Action::Abort(id)) = request.action
+    else {
+        return None;
+    };
+    let change = mesh.get_change(id).ok()?;
+    if mesh.settings().is_overlapping || mesh.summarize_stage(change).is_none() {
+        return None;
+    }
+    let offline_pairs = foldhash::HashSet::from_iter(mesh.list_offline_pairs());
+    if offline_pairs.is_empty() {
+        return None;
+    }
+    let (after, _) = apply_to_copy(mesh, request.clone()).ok()?;
+    if after.summarize_stage(after.get_change(id).ok()?).is_some() {
+        return None;
+    }
+    let flows = predict_stragglers(&after, id, ChangeKind::Policy).open_flows;
+    let pairs = flows.iter().filter(|it| holds_queue(it)).map(|it| [it.source, it.destination]);
+    let pairs = BTreeSet::from_iter(pairs.filter(|pair| offline_pairs.contains(pair)));
+    mesh.describe_queue_hold(&change.part, &Vec::from_iter(pairs))
 }
 
 pub fn holds_queue(flow: &OpenFlow) -> bool {

@@ -130,6 +130,11 @@ fn list_node_remedies(
     };
     let get_state = |awaited: &AwaitedNode<'_>| get_node_state(mesh, awaited.node);
     let is_reserved = |awaited: &AwaitedNode<'_>| get_state(awaited) == NodeState::Reserved;
+    let is_device = |awaited: &AwaitedNode<'_>| mesh.get_device(awaited.node.id()).is_some();
+    let former_gateway = machines()
+        .filter(|it| it.wait.is_for_earlier_instance)
+        .flat_map(|it| mesh.iter_former_gateways(it.node))
+        .find(|gateway| get_node_state(mesh, gateway) != NodeState::Live);
     let names = [
         (
             machines().any(is_reserved).then(|| "--state reserved".into()),
@@ -143,8 +148,17 @@ fn list_node_remedies(
             "only if it is certainly powered off",
         ),
         (
-            find_name(&|it| it.wait.is_for_earlier_instance && !is_reserved(it)),
+            former_gateway.map(Node::get_unique_name),
+            "only if that former gateway of the devices is certainly powered off",
+        ),
+        (
+            find_name(&|it| it.wait.is_for_earlier_instance && !is_reserved(it) && !is_device(it)),
             "only if no copy or old disk of it runs, or will start offline",
+        ),
+        (
+            find_name(&|it| it.wait.is_for_earlier_instance && !is_reserved(it) && is_device(it))
+                .filter(|_| former_gateway.is_none()),
+            "only if no former gateway of that device runs, and no copy or old disk of a gateway",
         ),
         (
             change.is_provisional.then(|| Node::SUSPECTED_INSTANCES_NAME.into()),

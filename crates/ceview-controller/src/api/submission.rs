@@ -33,7 +33,7 @@ use super::convert::to_change;
 use super::error::ApiError;
 use super::extract::Query;
 use super::impact::{SurveyCache, check_impact, measure_impact};
-use super::preview::{check_opened_pairs, preview_request};
+use super::preview::{check_opened_pairs, check_stage_end, preview_request};
 use super::reader::Reader;
 use super::scan_permits::ScanKind;
 use crate::performance::RequestStages;
@@ -269,6 +269,7 @@ impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
             let request = Request { message: message.clone(), ..Request::new(key, &actor, action) };
             let request = mesh.prepare_request(request)?;
             warnings.extend(mesh.check_queue_hold(&request.action));
+            warnings.extend(check_stage_end(mesh, &request));
             warnings.extend(mesh.check_granted_removals(&request.action));
             max_opened.map(|count| check_opened_pairs(mesh, &request.action, count)).transpose()?;
             Ok((request, warnings))

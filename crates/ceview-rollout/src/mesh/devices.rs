@@ -25,6 +25,15 @@ impl Mesh {
         Some((device, &self.devices.groups[&device.via]))
     }
 
+    /// Iterates over the gateways that have lost the device `node`, are not revoked, and may still run it.
+    pub fn iter_former_gateways(&self, node: &Node) -> impl Iterator<Item = &Node> {
+        let device = self.get_device(node.id()).filter(|_| self.has_replaced_instance(node));
+        let gateway_ids = device.into_iter().flat_map(|(_, group)| &group.unconfirmed_gateways);
+        gateway_ids
+            .filter_map(|&id| self.get_node(id))
+            .filter(|gateway| gateway.is_member() && gateway.is_leased(self.now()))
+    }
+
     /// Returns the generation that `node` has acknowledged. For a device, that is the lowest of
     /// the gateways that may run it.
     pub fn get_enforced_generation(&self, node: &Node) -> Generation {

@@ -12,7 +12,8 @@ use crate::node_map::iter_ids;
 use crate::parts::PartSet;
 use crate::rule_change::{OpenFlowIndex, list_offline_pairs};
 use crate::{
-    Action, Change, ChangeKind, ChangeState, Mesh, Node, OpenFlow, format_duration, format_examples,
+    Action, Change, ChangeKind, ChangeState, Mesh, Node, OpenFlow, PartName, format_duration,
+    format_examples,
 };
 
 impl Mesh {
@@ -104,6 +105,17 @@ impl Mesh {
             self.get_rules_in_force(),
             &self.common,
         );
+        self.describe_queue_hold(&request.part, &pairs)
+    }
+
+    /// Lists the pairs of which neither end can acknowledge a removal now, in both directions.
+    pub fn list_offline_pairs(&self) -> Vec<[NodeId; 2]> {
+        list_offline_pairs(&self.common)
+    }
+
+    /// Returns the warning for a change of `part` that removes a flow of each of the offline `pairs`, or
+    /// `None` if `pairs` is empty.
+    pub fn describe_queue_hold(&self, part: &PartName, pairs: &[[NodeId; 2]]) -> Option<String> {
         let pairs =
             Vec::from_iter(pairs.iter().map(|pair| pair.map(|end| &self.common.members[end])));
         let end = pairs
@@ -114,11 +126,7 @@ impl Mesh {
             })
             .max()?;
         let names = pairs.iter().map(|[from, to]| format!("{} -> {}", from.name(), to.name()));
-        let scope = if request.part.is_main() {
-            String::new()
-        } else {
-            format!(" of part {}", request.part)
-        };
+        let scope = if part.is_main() { String::new() } else { format!(" of part {part}") };
         Some(format!(
             "this change holds the queue{scope} for up to {}: it removes a flow between {} of offline nodes \
              ({}), and later rule changes wait until one end of each returns",

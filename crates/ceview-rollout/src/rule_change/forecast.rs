@@ -20,13 +20,15 @@ pub(crate) type TaggedRules<'a> = (&'a RuleSet, &'a [(NodeId, Arc<Identity>)]);
 
 /// Lists both directions of each peering between two offline nodes, and of each pair of an offline
 /// node with an unfiltered machine. A node with a replaced instance counts as offline, because that
-/// instance acknowledges nothing (R28).
+/// instance acknowledges nothing (R28). So does a cut-off node that has a lease.
 pub(crate) fn list_offline_pairs(common: &Common) -> Vec<Pair> {
     let (members, mut offline) = (&common.members, list_offline_nodes(common));
     let candidates = members.active() & members.get_nodes_with_instances();
     let replaced =
         iter_ids(&candidates).filter(|&it| members[it].has_replaced_instance(common.now()));
     offline.extend(replaced.map(|node_id| node_id.0));
+    let cut_off = members.iter_inactive().filter(|it| it.is_member() && it.is_leased(common.now()));
+    offline.extend(cut_off.map(|node| node.id().0));
     let is_offline = NodeBits::from_iter(iter_ids(&offline));
     let mut pairs = list_peered_pairs(&offline, |peer| is_offline.contains(peer), common);
     let legacy = &common.legacy_peers;

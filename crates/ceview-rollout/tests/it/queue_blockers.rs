@@ -291,6 +291,29 @@ fn a_request_is_warned_exactly_if_it_will_hold_the_queue() {
 }
 
 #[test]
+fn a_removal_between_cut_off_nodes_is_warned_of_while_they_have_leases() {
+    for is_leased in [true, false] {
+        let mut fleet = build_isolated_site();
+        fleet.submit(Action::RotateKeys { selection: NodeSelection::All, deadline: Some(SECOND) });
+        fleet.run_for(30 * SECOND);
+        for name in ["server-1", "scanner-1"] {
+            let state = fleet.mesh.find_node(name).unwrap().get_state(fleet.mesh.now());
+            assert!(matches!(state, NodeState::CutOff(_)), "name={name} state={state:?}");
+        }
+        if !is_leased {
+            fleet.operate(Action::ConfirmDown("server-1".into())).unwrap();
+        }
+        let request = Request::new(0, "test", build_request(&fleet, &[443]));
+        let action = fleet.mesh.prepare_request(request).unwrap().action;
+        let is_warned = fleet.mesh.check_queue_hold(&action).is_some();
+        allow_ports(&mut fleet, &[443]);
+        let next_id = allow_ports(&mut fleet, &[443, 444]);
+        let is_queued = fleet.get_state(next_id) == ChangeState::Queued;
+        assert_eq!([is_warned, is_queued], [is_leased; 2]);
+    }
+}
+
+#[test]
 fn the_removal_of_a_rule_that_is_only_queued_is_not_warned_of() {
     for (ports, holds_queue) in [(&[22, 443][..], false), (&[22, 80], true)] {
         let mut fleet = build_isolated_site();

@@ -12,8 +12,8 @@ use crate::operator::format::{format_count, format_relative, format_table};
 use crate::operator::old_addresses_text::render_old_address_uses;
 use crate::operator::stage_text::fetch_remaining_impact;
 use crate::operator::submit::{
-    DryRunArguments, RetirementArguments, StepArguments, SubmitArguments, submit_action,
-    submit_change,
+    DryRunArguments, RetirementArguments, StepArguments, SubmitArguments, get_change,
+    report_warnings, submit_action, submit_change,
 };
 use crate::operator::wait::{Milestone, wait_and_print, wait_for_abort_and_print};
 use crate::options::{GlobalOptions, parse_keyword};
@@ -141,7 +141,8 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> 
         Arguments::Abort { id, submit } => options.run_with_client(async |client| {
             let query = WriteQuery { message: submit.message, ..WriteQuery::default() };
             let client = &client.clone().with_write_query(query);
-            let change = client.submit_change(&Operation::AbortChange(id)).await?;
+            let change =
+                get_change(report_warnings(client.submit(&Operation::AbortChange(id)).await?))?;
             wait_for_abort_and_print(options, client, change, submit.wait, submit.wait_timeout)
                 .await
         }),

@@ -19,7 +19,7 @@ pub use self::status::fetch_config;
 use self::status::refresh_config;
 use crate::exit::Failure;
 use crate::operator::format::format_quantity;
-use crate::operator::output_file::validate_output_path;
+use crate::operator::output_file::{build_output_path_parser, validate_output_path};
 use crate::options::GlobalOptions;
 use crate::output::{note, print_result};
 
@@ -54,7 +54,10 @@ enum Command {
     /// Make a controller the leader
     TransferLeader { id: u64 },
     /// Write the cluster's state, including its certificate authority, to a file
-    Backup { file: PathBuf },
+    Backup {
+        #[arg(value_parser = build_output_path_parser())]
+        file: PathBuf,
+    },
     /// Start a new cluster from a backup or a stopped controller's data; saved changes can be lost
     Restore(setup::RestoreArguments),
     /// Replace the certificate authority and every controller's certificates
@@ -184,6 +187,11 @@ fn validate_backup_path(path: &Path) -> Result<()> {
 }
 
 fn write_backup(file: PathBuf, options: &GlobalOptions) -> Result<()> {
+    if options.stale {
+        let failure = Failure::usage("a backup needs a majority, so --stale does not apply");
+        let help = "without a majority, `ceview controller restore` reads a stopped controller's data directory";
+        return Err(failure.with_help(help).into());
+    }
     validate_backup_path(&file)?;
     let bytes = options.run_with_client(async |client| Ok(client.download_backup().await?))?;
     let generation = SavedState::verify_backup(&bytes).context("invalid backup")?;

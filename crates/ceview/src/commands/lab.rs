@@ -14,7 +14,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::exit::Failure;
 use crate::operator::format::quote_path;
-use crate::operator::output_file::validate_output_path;
+use crate::operator::output_file::{build_output_path_parser, validate_output_path};
 use crate::options::GlobalOptions;
 use crate::output::{note, print_result};
 
@@ -70,7 +70,7 @@ struct RunArguments {
     #[command(flatten)]
     plan: PlanArguments,
     /// Write the report as JSON (on machine 0)
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", value_parser = build_output_path_parser())]
     report: Option<PathBuf>,
     /// Keep the histories and logs here [default: a temporary directory, kept on failure]
     #[arg(long)]

@@ -11,7 +11,7 @@ use crate::commands::change::format_address_map;
 use crate::exit::Failure;
 use crate::operator::confirmation::{ask_confirmation, is_interactive};
 use crate::operator::input::read_csv;
-use crate::operator::output_file::validate_output_path;
+use crate::operator::output_file::{build_output_path_parser, validate_output_path};
 use crate::operator::preview_text::render_preview;
 use crate::operator::submit::{DeadlineArguments, SubmitArguments, fetch_preview, submit_change};
 use crate::options::GlobalOptions;
@@ -38,7 +38,7 @@ pub struct Arguments {
     #[arg(long, short)]
     yes: bool,
     /// With --dry-run, write the whole address map to this file
-    #[arg(long, value_name = "CSV", requires = "dry_run")]
+    #[arg(long, value_name = "CSV", requires = "dry_run", value_parser = build_output_path_parser())]
     write_map: Option<PathBuf>,
     #[command(flatten)]
     deadline: DeadlineArguments,

@@ -8,6 +8,7 @@ use ceview_api::{Operation, Token, TokenScope, TokenState, WriteScope};
 
 use crate::commands::controller::fetch_config;
 use crate::operator::format::{format_list, format_quantity, format_relative, format_table};
+use crate::operator::output_file::build_output_path_parser;
 use crate::operator::submit::{DryRunArguments, submit_action};
 use crate::options::{GlobalOptions, parse_keyword};
 use crate::output::{note, print_result};
@@ -74,6 +75,7 @@ pub struct CreateArguments {
     scopes: Option<Vec<Scope>>,
     /// Write the operator a configuration file with the token, instead of printing it
     #[arg(long, value_name = "FILE", requires = "operator", conflicts_with_all = ["tags", "user", "reusable", "uses", "replace"])]
+    #[arg(value_parser = build_output_path_parser())]
     write_config: Option<PathBuf>,
 }
 

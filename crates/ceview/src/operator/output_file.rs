@@ -2,12 +2,21 @@
 
 use std::fs::File;
 use std::io::Read;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use ceview_api::controllers::CONFIG_FILE_NAME;
+use clap::builder::{PathBufValueParser, TypedValueParser};
 
 use crate::exit::Failure;
+
+/// Parses the path of an output file. It refuses `-`, which would leave a secret in a file of that name.
+pub fn build_output_path_parser() -> impl TypedValueParser<Value = PathBuf> {
+    PathBufValueParser::new().try_map(|path| match path == Path::new("-") {
+        true => Err("this command cannot write to standard output; name a file"),
+        false => Ok(path),
+    })
+}
 
 /// Refuses a regular file at `path` unless it is empty or starts with `expected_prefix`, as an earlier
 /// output does. `description` names that output, with its article.

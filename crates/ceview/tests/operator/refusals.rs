@@ -282,3 +282,24 @@ fn an_address_map_and_a_lab_report_replace_no_other_file() {
         );
     }
 }
+
+#[test]
+fn a_hyphen_is_refused_as_an_output_file() {
+    let cluster = Cluster::start(1);
+    for line in [
+        "controller backup -",
+        "token create --operator ada --write-config -",
+        "node add phone --via tag:gateway --write-config -",
+        "node config phone --write-config -",
+        "renumber 10.9.0.0/16 --dry-run --write-map -",
+    ] {
+        cluster.refuse(line, 2, "cannot write to standard output");
+        assert!(!cluster.get_path("-").exists(), "line={line}");
+    }
+}
+
+#[test]
+fn a_stale_backup_is_refused_with_the_alternative() {
+    let cluster = Cluster::start(1);
+    cluster.refuse("controller backup backup --stale", 2, "a stopped controller's data directory");
+}

@@ -230,3 +230,46 @@ fn a_dry_run_names_the_replaced_instance_of_a_live_node() {
     let text = cluster.run_expecting_success("policy apply next.hujson --dry-run");
     assert_contains(&text, &["Completion would wait for"]);
 }
+
+/// Stages `grants` in place of `SSH`, takes both ends offline, and checks the warning of `last_step`.
+fn assert_queue_warning(
+    grants: &[(&str, &str, &str)],
+    is_server_advanced: bool,
+    last_step: &str,
+    holds_queue: bool,
+) {
+    let cluster = Cluster::start(1);
+    cluster.apply_grants(&[SSH], "");
+    for name in ["scanner", "server"] {
+        cluster.start_agent(name, &format!("--tag {name}"), "");
+    }
+    let id = cluster.apply_grants(grants, "--staged")["id"].take();
+    if is_server_advanced {
+        cluster.run_expecting_success(&format!("change advance {id} --node server"));
+    }
+    cluster.signal_agent("server", Signal::STOP);
+    ["scanner", "server"].iter().for_each(|name| cluster.kill_agent(name));
+
+    let line = format!("change {last_step} {id}");
+    assert_eq!(cluster.get_json(&format!("{line} --dry-run"))["holds_queue"], holds_queue);
+    let output = cluster.run(&format!("{line} --wait saved"));
+    assert_eq!(output.status, 0, "{output:?}");
+    assert_eq!(output.stderr.contains("this change holds the queue"), holds_queue, "{output:?}");
+    let next = cluster.apply_grants(&[("tag:a", "tag:b", "tcp:1")], "--wait saved");
+    assert_eq!(next["state"] == "queued", holds_queue, "{next}");
+}
+
+#[test]
+fn the_last_step_of_a_removal_between_offline_nodes_warns_of_the_queue() {
+    assert_queue_warning(&[WEB], false, "advance --all", true);
+}
+
+#[test]
+fn the_last_step_of_a_removal_that_its_destination_has_does_not_warn_of_the_queue() {
+    assert_queue_warning(&[WEB], true, "advance --all", false);
+}
+
+#[test]
+fn the_abort_of_an_addition_that_offline_nodes_have_warns_of_the_queue() {
+    assert_queue_warning(&[SSH, WEB], true, "abort", true);
+}

@@ -370,6 +370,27 @@ fn two_devices_reach_each_other_after_a_takeover_without_a_controller_or_a_relay
 
 #[test]
 #[ignore = "needs root, iproute2 and nftables"]
+fn a_removal_that_waits_for_a_former_gateway_offers_its_confirmation() {
+    let fixture = Fixture::start();
+    let Fixture { testbed, .. } = &fixture;
+    let _hosts = fixture.add_printer_and_camera();
+    let [mut first, _second] = fixture.site.add_gateway_pair(testbed, "camera");
+    let policy = r#"{"grants": [{"src": ["printer"], "dst": ["camera"], "ip": ["tcp:7"]}]}"#;
+    testbed.cluster.apply_policy(policy, "complete");
+    first.power_off();
+    wait_for_gateways(testbed, "camera", "second", &["first"]);
+    wait_until(|| testbed.cluster.get_node("first"), |it| it["state"] == "offline");
+    testbed.cluster.apply_policy(&policy.replace("tcp:7", "tcp:8"), "enforced");
+    let id = testbed.run_json("change list --open")[0]["id"].take();
+    let get_change = || testbed.run_json(&format!("change show {id}"));
+    let change = get_change();
+    assert_eq!(change["remedies"][0]["command"], "ceview node confirm-down first", "{change}");
+    testbed.run_json("node confirm-down first");
+    wait_until(get_change, |it| it["open_flow_count"] == 0 || it["is_provisional"] == true);
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
 fn a_udp_flow_to_a_retired_address_continues_after_a_takeover() {
     let fixture = Fixture::start();
     let [printer, _camera] = fixture.add_printer_and_camera();

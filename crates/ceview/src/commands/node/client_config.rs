@@ -8,6 +8,7 @@ use ceview_model::WireguardKey;
 use ceview_wireguard::PrivateKey;
 
 use crate::exit::Failure;
+use crate::operator::output_file::build_output_path_parser;
 use crate::operator::submit::{DryRunArguments, print_preview, report_warnings};
 use crate::options::GlobalOptions;
 use crate::output::{print_result, warn};
@@ -22,7 +23,7 @@ pub struct KeyArguments {
     #[arg(long, value_name = "KEY")]
     wireguard_key: Option<WireguardKey>,
     /// Write the client's file, for `wg-quick` and the WireGuard apps
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", value_parser = build_output_path_parser())]
     write_config: Option<PathBuf>,
 }
 
@@ -40,7 +41,7 @@ pub struct SetKeyArguments {
 pub struct ConfigArguments {
     name: String,
     /// Write the file instead of printing it; keeps the client's private key if FILE has it
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", value_parser = build_output_path_parser())]
     write_config: Option<PathBuf>,
 }
 
