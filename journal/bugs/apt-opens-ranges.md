@@ -14,5 +14,8 @@ Removing the interface only at a purge would leave the machine without its range
 **Cost.** After `apt remove`, the ranges open up to 0.2 s after apt ends, or when a longer-running frontend releases the lock. If apt fails between the two packages, that is
 a removal too, and opens them.
 
-**Test.** `prerm_under_apt_removes_no_interface_itself`. The tester's script, with real apt and systemd, then captured no datagram. After `apt remove`, the machine had no
+A second model tester found two faults in that unit. It also waited for an apt that followed at once, and it deleted the interface of an agent that a script had started from a
+plain binary meanwhile. It now waits only for the first holder of the lock, and keeps an interface that has a carrier. An agent that attaches between that test and the removal still exits.
+
+**Tests.** `prerm_under_apt_removes_no_interface_itself` and `the_deferred_removal_waits_for_one_apt_and_keeps_the_interface_of_a_running_agent`. The tester's script, with real apt and systemd, then captured no datagram. After `apt remove`, the machine had no
 interface, rule or table left.

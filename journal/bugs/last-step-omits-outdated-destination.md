@@ -10,6 +10,8 @@ flow that the assigned version refuses. But the last step takes the rule from th
 
 **Fix.** A node that has not acknowledged a step, or that resyncs, counts as accepting both versions. The last step covers those destinations too.
 
-**Cost.** A source's refused attempts count as connections while their destination lacks a step.
+**Cost.** A source's refused attempts count as connections while their destination lacks a step. The start of the stage is such a step, so that also holds for a
+destination that was offline before it and never advanced. Leaving out those destinations would hide real connections: after `change start`, one that has missed an
+earlier removal accepts the added flow without an advance.
 
 **Test.** `the_last_step_counts_the_connections_to_a_destination_that_has_missed_its_own`.

@@ -136,6 +136,33 @@ fn prerm_under_apt_removes_no_interface_itself() {
 
 #[test]
 #[ignore = "needs root"]
+fn the_deferred_removal_waits_for_one_apt_and_keeps_the_interface_of_a_running_agent() {
+    // The mock of `sleep` passes the lock to a second apt, and ends a script that waits for that one too.
+    let script = r#"
+        for directory in /run /sys /var/lib; do mount -t tmpfs none $directory; done
+        mkdir -p /run/systemd/system /run/bin /var/lib/dpkg /sys/class/net/ceview0
+        : > /sys/class/net/ceview0/owner; echo $CARRIER > /sys/class/net/ceview0/carrier
+        : > /var/lib/dpkg/lock-frontend
+        echo "1: POSIX  ADVISORY  WRITE 100 fe:00:$(stat -c %i /var/lib/dpkg/lock-frontend) 0 EOF" > /run/locks
+        mount --bind /run/locks /proc/locks
+        printf '#!/bin/sh\necho "$@"\n' > /run/bin/program
+        printf '#!/bin/sh\nwhile [ "$1" != sh ]; do shift; done; exec "$@" < /run/bin/program\n' > /run/bin/systemd-run
+        printf '#!/bin/sh\necho waited; grep -q " 100 " /run/locks || kill $PPID\n' > /run/bin/sleep
+        echo 'locks=$(sed "s/ 100 / 200 /" /run/locks); echo "$locks" > /run/locks' >> /run/bin/sleep
+        chmod +x /run/bin/*; PATH=/run/bin:$PATH; DPKG_FRONTEND_LOCKED=true
+        systemctl() { :; }; id() { echo 990; }; ceview() { echo "not deferred"; }
+        . "$0"
+    "#;
+    let prerm = concat!(env!("CARGO_MANIFEST_DIR"), "/../../packaging/debian/prerm");
+    let arguments = ["--mount", "--net", "sh", "-ec", script, prerm, "remove"];
+    for (carrier, expected) in [("0", "waited\nremove-tun -- ceview0\n"), ("1", "waited\n")] {
+        let output = run_program(Command::new("unshare").args(arguments).env("CARRIER", carrier));
+        assert_eq!(output, expected, "carrier={carrier}");
+    }
+}
+
+#[test]
+#[ignore = "needs root"]
 fn a_change_of_package_leaves_the_agent_as_it_was() {
     // The files in /run/unit stand for the state of the agent's unit.
     let script = r#"

@@ -273,3 +273,22 @@ fn the_last_step_of_a_removal_that_its_destination_has_does_not_warn_of_the_queu
 fn the_abort_of_an_addition_that_offline_nodes_have_warns_of_the_queue() {
     assert_queue_warning(&[SSH, WEB], true, "abort", true);
 }
+
+#[test]
+#[should_panic(expected = "the abort counts a refused attempt")]
+fn an_abort_counts_no_attempt_to_an_offline_destination_that_was_never_advanced() {
+    let cluster = Cluster::start(1);
+    cluster.apply_grants(&[WEB], "");
+    cluster.start_agent("server", "--tag server", "");
+    let forward = allocate_address();
+    cluster.start_agent("scanner", "--tag scanner", &format!("--forward tcp:{forward}=server:22"));
+    cluster.kill_agent("server");
+    let id = cluster.apply_grants(&[SSH, WEB], "--staged")["id"].take();
+    let mut attempts = Vec::new();
+    for _ in 0..50 {
+        attempts.push(TcpStream::connect(forward).unwrap());
+        let impact = cluster.get_json(&format!("change abort {id} --dry-run"))["impact"].take();
+        assert_eq!(impact["group_count"], 0, "the abort counts a refused attempt");
+        std::thread::sleep(Duration::from_millis(200));
+    }
+}
