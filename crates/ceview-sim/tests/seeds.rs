@@ -109,3 +109,18 @@ fn seeds_beside_a_stage_keep_the_promises_and_notice_a_removal_that_only_its_sou
     let error = (0..ACCESS_SEED_COUNT).find_map(|seed| run_seed_beside_stage(seed, false).err());
     assert!(format!("{error:?}").contains("a stage keeps"), "{error:?}");
 }
+
+/// A known issue: see `journal/bugs/probe-after-an-outage.md`. A change of the schedules needs other seeds.
+#[test]
+#[should_panic(expected = "n1 has no fault, but is Some(CutOff(")]
+fn a_node_that_reboots_in_an_outage_of_the_controllers_returns_in_time() {
+    check_seed(91_012_494);
+    check_seed(91_053_060);
+}
+
+/// A known issue: see `journal/bugs/stage-waits-for-an-unnamed-instance.md`.
+#[test]
+#[should_panic(expected = "hold: Some(ReopenedFlows")]
+fn a_queued_stage_names_the_replaced_instance_that_holds_it() {
+    run_seed_with_stages(92_001_426, false).unwrap_or_else(|error| panic!("{error:#}"));
+}

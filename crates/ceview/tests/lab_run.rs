@@ -94,6 +94,7 @@ fn get_number(value: &Value) -> f64 {
 /// A design that logs or sends more for each node fails here. Lower a limit when a design improves.
 #[test]
 fn counts_for_each_node_stay_within_their_limits() {
+    const USUAL_ENROLLMENT_SECONDS: f64 = 0.6;
     let timeline = r#"
 warmup = "4s"
 changes = [
@@ -120,10 +121,16 @@ changes = [
         let cost = report["costs"].as_array().unwrap().iter().find(|cost| cost["name"] == name);
         let cost = cost.unwrap_or_else(|| panic!("{name} is not in {}", report["costs"]));
         let seconds = get_number(&cost["duration_ms"]) / 1e3;
+        let mut excess_seconds = (seconds - usual_seconds).max(0.0);
+        if name == "enrollment" {
+            // This phase ends with the move to the proxies, whose timer hides a slow enrollment.
+            let enrollment_seconds = get_number(&report["measurements"]["enrollment_ms"]) / 1e3;
+            excess_seconds = excess_seconds.max(enrollment_seconds - USUAL_ENROLLMENT_SECONDS);
+        }
         for (index, field) in fields.iter().enumerate() {
             let limit = base_limits[index]
                 + limits_per_second[index] * seconds
-                + excess_limits_per_second[index] * (seconds - usual_seconds).max(0.0);
+                + excess_limits_per_second[index] * excess_seconds;
             let value = get_number(&cost[field]);
             assert!(value > 0.0 && value <= limit, "{name}: {field}={value}, limit={limit}");
         }
