@@ -10,4 +10,4 @@ phase also has the move to the proxies, and took 5.3 to 5.6 s however slow the e
 | 16 | 3 | 0.55-0.66 | 392-429 |
 | 2 | 12 | 0.90-1.31 | 485-615 |
 
-**Fix.** The allowance also follows the time of the enrollment itself, beyond 0.6 s. The limit is unchanged at that speed, and higher on a slower machine.
+**Fix.** The allowance also follows the time of the enrollment itself, from 0.6 to 2 s. The limit is unchanged at the usual speed, and higher on a slower machine. Another model checked that, and proposed the cap. The test now misses a change that both slows the enrollment and adds up to 250 entries for each extra second.

@@ -125,7 +125,8 @@ changes = [
         if name == "enrollment" {
             // This phase ends with the move to the proxies, whose timer hides a slow enrollment.
             let enrollment_seconds = get_number(&report["measurements"]["enrollment_ms"]) / 1e3;
-            excess_seconds = excess_seconds.max(enrollment_seconds - USUAL_ENROLLMENT_SECONDS);
+            excess_seconds =
+                excess_seconds.max(enrollment_seconds.min(2.0) - USUAL_ENROLLMENT_SECONDS);
         }
         for (index, field) in fields.iter().enumerate() {
             let limit = base_limits[index]
