@@ -11,8 +11,11 @@ The first start then opened a port that the host denied on the old interface.
 | a known issue | `tc` filters | A filter of the old interface with an action, a policer or a program refuses the start, on any qdisc or class. Filters are not compared, because the agent's interface does not exist yet | `the_first_start_opens_no_port_that_a_tc_filter_denies` |
 | a model tester | Every rule, if the machine had rebooted before `remove-tun`, because only the interface's alias named the data directory. The next boot also closed the old mesh's range | `close-ranges` writes a link to the directory under `/run`, which lasts as long as its routes | `a_machine_that_is_taken_back_after_a_reboot_checks_its_firewall` |
 
-The tests failed before the fixes. The last one had only deleted the interface. It now also deletes the routes and runs `close-ranges`, as a boot does. Without `close-ranges`, a boot leaves
-nothing that names the directory, and closes no range.
+The tests failed before the fixes. The last one deletes the interface and the routes, and runs `close-ranges`, as a boot with the enabled unit does.
+
+**A reboot without `close-ranges`.** A model tester showed that the last fix is partial. With a disabled unit, or a plain binary, nothing names the directory after a reboot, so
+`remove-tun` leaves the record and the next start skips the check. No further fix was tried. A fallback to `/var/lib/ceview-agent` would cover only the packaged directory.
+`a_machine_that_is_taken_back_after_a_reboot_without_close_ranges_checks_its_firewall` is expected to fail.
 
 Programs that are attached with XDP or tcx are not read. Listing those of tcx needs the system call `bpf`, which the packaged unit forbids.
 

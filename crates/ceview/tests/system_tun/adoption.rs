@@ -713,16 +713,32 @@ fn an_idle_connection_of_a_container_survives_the_first_start_and_the_filter() {
 #[test]
 #[ignore = "needs root, nftables, wireguard-go and wireguard-tools"]
 fn the_start_after_a_machine_was_taken_back_checks_its_firewall() {
-    take_back_and_restart(false);
+    take_back_and_restart(Reboot::None);
 }
 
 #[test]
 #[ignore = "needs root, nftables, wireguard-go and wireguard-tools"]
 fn a_machine_that_is_taken_back_after_a_reboot_checks_its_firewall() {
-    take_back_and_restart(true);
+    take_back_and_restart(Reboot::WithCloseRanges);
 }
 
-fn take_back_and_restart(has_rebooted: bool) {
+/// A known issue: see `journal/bugs/firewall-check-misses-rules.md`.
+#[test]
+#[ignore = "needs root, nftables, wireguard-go and wireguard-tools"]
+#[should_panic(expected = "the boot record remains")]
+fn a_machine_that_is_taken_back_after_a_reboot_without_close_ranges_checks_its_firewall() {
+    take_back_and_restart(Reboot::WithoutCloseRanges);
+}
+
+/// What happens between the agent's exit and `remove-tun`.
+#[derive(PartialEq)]
+enum Reboot {
+    None,
+    WithCloseRanges,
+    WithoutCloseRanges,
+}
+
+fn take_back_and_restart(reboot: Reboot) {
     let OldMesh { machines: [_hub, north, _south], testbed, sites: _sites } = &start_old_mesh();
     let mut agent = north.start_agent(testbed, &[]);
     testbed.run_json("adopt --staged");
@@ -730,9 +746,11 @@ fn take_back_and_restart(has_rebooted: bool) {
     let record_path = agent.data_directory.join("tun-interface");
     wait_until(|| record_path.exists(), |&exists| exists);
     agent.kill();
-    if has_rebooted {
-        // Without the interface, `remove-tun` leaves the kernel and the disk as a reboot does.
+    if reboot != Reboot::None {
         north.run("ip link delete ceview0");
+    }
+    if reboot == Reboot::WithCloseRanges {
+        // Without the interface, `remove-tun` leaves the kernel and the disk as a reboot does.
         north.namespace.run(|| testbed.cluster.run_ok(&["remove-tun"]));
         assert!(record_path.exists());
         let (program, directory) = (env!("CARGO_BIN_EXE_ceview"), &agent.data_directory);
