@@ -91,23 +91,32 @@ impl PolicyStore {
         let chain = Vec::from_iter(iter_base_versions().take_while(|it| it.is_skipped));
         let is_dropped =
             |it: &&PolicyVersion| it.actor == actor && it.edits_text() && is_undone(it.id);
-        let Some(own_index) = chain.iter().rposition(is_dropped) else { return Ok(()) };
-        // A later version of `chain` can have undone that edit, and then the file does not have it.
+        if !chain.iter().any(is_dropped) {
+            return Ok(());
+        }
+        let parse_elements =
+            |text| Elements::parse(&self.texts.build_text(text)).unwrap_or_default();
+        let base = parse_elements(chain[0].text);
         let successor = self
             .iter_versions()
             .map(|entry| entry.version)
             .take_while(|it| it.id != base_id)
             .filter(|it| it.kind == ChangeKind::Policy && !it.is_aborted && !it.is_skipped)
-            .last();
-        if let Some(successor) = successor {
-            let [previous, base, successor] =
-                [chain[own_index].previous_text, chain[0].text, successor.text]
-                    .map(|text| Elements::parse(&self.texts.build_text(text)).unwrap_or_default());
-            let (added, removed) = (base.subtract(&previous), previous.subtract(&base));
-            if added.subtract(&successor).is_empty() && !removed.intersects(&successor) {
-                return Ok(());
-            }
-        }
+            .last()
+            .map(|it| parse_elements(it.text));
+        // A later version of `chain` can have undone an edit, and then the file does not have it.
+        // Each edit is checked, because the oldest shows no element that `chain` adds and removes.
+        let is_in_force = |version: &PolicyVersion| {
+            successor.as_ref().is_some_and(|successor| {
+                let previous = parse_elements(version.previous_text);
+                let (added, removed) = (base.subtract(&previous), previous.subtract(&base));
+                added.subtract(successor).is_empty() && !removed.intersects(successor)
+            })
+        };
+        let Some(own_index) = chain.iter().rposition(|it| is_dropped(it) && !is_in_force(it))
+        else {
+            return Ok(());
+        };
         let previous_id = iter_base_versions().nth(own_index + 1).map(|it| it.id);
         Err(self.build_dropped_edit_refusal(
             &chain[..=own_index],

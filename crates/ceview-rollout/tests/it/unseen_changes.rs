@@ -327,3 +327,20 @@ fn a_merge_is_refused_only_for_a_skipped_edit_that_its_base_still_has() {
         assert_eq!(result.is_err(), is_refused, "base={base} kept={kept}");
     }
 }
+
+#[test]
+fn a_merge_drops_no_undone_removal_of_a_grant_that_a_skipped_edit_added() {
+    let mut fleet = Fleet::new_site();
+    apply_text(&mut fleet, "ada", &render_grants("1 9"));
+    fleet.run_for(std::time::Duration::from_secs(1));
+    ["server-1", "scanner-1"].iter().for_each(|name| fleet.take_offline(name));
+    apply_text(&mut fleet, "ada", &render_grants("1"));
+    let [_, previous_id, base_id] =
+        ["1 2", "1 3", "1"].map(|grants| apply_text(&mut fleet, "bo", &render_grants(grants)));
+    apply_text(&mut fleet, "ada", &render_grants("1 3 9"));
+    fleet.run_for(std::time::Duration::from_secs(1));
+    assert!(fleet.mesh.get_change(base_id).unwrap().skip.is_some());
+    let refusal = fleet.mesh.check_aborted_base(base_id, "bo").unwrap_err();
+    // Only the base that has port 3 submits its removal again.
+    assert!(format!("{refusal:?}").contains(&format!("--base {previous_id};")), "{refusal:?}");
+}
