@@ -88,6 +88,12 @@ have every generation.
 A barrier closes the sessions of both nodes before the generation is published. An admission then commits `Report::Return` first. Only the ends of a
 peering that is offline on both sides get one, so a truck whose hubs are up never does.
 
+## Cut-off and revoked nodes
+
+A model tester found that barriers cover only active nodes (`list_unexamined_nodes` and `forget_inactive_nodes`). If one of two offline peers is cut off and keeps its lease,
+the removal of a rule that neither received holds the queue. That errs on the safe side. A fix changes the decisions of `apply`, and was not tried.
+`a_rule_that_a_cut_off_pair_never_received_holds_nothing` is expected to fail.
+
 ## Cleanly stopped nodes
 
 A node that had released its lease held no rule change, but its removal waited for every offline peer, and each later apply warned of the pair.

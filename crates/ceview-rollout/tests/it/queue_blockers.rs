@@ -231,6 +231,20 @@ fn a_rule_that_an_offline_pair_never_received_holds_nothing() {
     assert_eq!(list_open_services(&fleet, id), ["tcp:22"]);
 }
 
+/// A known issue: see `journal/queue-blockers.md`.
+#[test]
+#[should_panic(expected = "the next change is queued")]
+fn a_rule_that_a_cut_off_pair_never_received_holds_nothing() {
+    let mut fleet = build_isolated_site();
+    fleet.submit(Action::RotateKeys { selection: NodeSelection::All, deadline: Some(SECOND) });
+    fleet.run_for(30 * SECOND);
+    assert!(matches!(fleet.get_node_state("scanner-1"), NodeState::CutOff(_)));
+    allow_ports(&mut fleet, &[22, 80, 443]);
+    allow_ports(&mut fleet, &[22, 443]);
+    let next_id = allow_ports(&mut fleet, &[22, 443, 444]);
+    assert_ne!(fleet.get_state(next_id), ChangeState::Queued, "the next change is queued");
+}
+
 #[test]
 fn a_node_with_a_barrier_gets_no_generation_until_its_return_is_committed() {
     let mut fleet = build_isolated_site();
