@@ -94,6 +94,9 @@ A model tester found that barriers cover only active nodes (`list_unexamined_nod
 the removal of a rule that neither received holds the queue. That errs on the safe side. A fix changes the decisions of `apply`, and was not tried.
 `a_rule_that_a_cut_off_pair_never_received_holds_nothing` is expected to fail.
 
+The same tester found that the warning of a hold is missing if one end is revoked, because `list_offline_pairs` lists only members. No fix was tried.
+`a_removal_between_a_revoked_and_an_offline_node_is_warned_of` is expected to fail.
+
 ## Cleanly stopped nodes
 
 A node that had released its lease held no rule change, but its removal waited for every offline peer, and each later apply warned of the pair.

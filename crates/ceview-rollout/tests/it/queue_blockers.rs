@@ -327,6 +327,22 @@ fn a_removal_between_cut_off_nodes_is_warned_of_while_they_have_leases() {
     }
 }
 
+/// A known issue: see `journal/queue-blockers.md`.
+#[test]
+#[should_panic(expected = "the hold has no warning")]
+fn a_removal_between_a_revoked_and_an_offline_node_is_warned_of() {
+    let mut fleet = build_isolated_site();
+    fleet.submit(Action::Revoke("scanner-1".into()));
+    fleet.run_for(SECOND);
+    let request = Request::new(0, "test", build_request(&fleet, &[443]));
+    let action = fleet.mesh.prepare_request(request).unwrap().action;
+    let is_warned = fleet.mesh.check_queue_hold(&action).is_some();
+    allow_ports(&mut fleet, &[443]);
+    let next_id = allow_ports(&mut fleet, &[443, 444]);
+    assert_eq!(fleet.get_state(next_id), ChangeState::Queued);
+    assert!(is_warned, "the hold has no warning");
+}
+
 #[test]
 fn the_removal_of_a_rule_that_is_only_queued_is_not_warned_of() {
     for (ports, holds_queue) in [(&[22, 443][..], false), (&[22, 80], true)] {
