@@ -231,6 +231,20 @@ fn a_rule_that_an_offline_pair_never_received_holds_nothing() {
     assert_eq!(list_open_services(&fleet, id), ["tcp:22"]);
 }
 
+/// A known issue: see `journal/queue-blockers.md`.
+#[test]
+#[should_panic(expected = "the next change is queued")]
+fn a_rule_that_a_cut_off_pair_never_received_holds_nothing() {
+    let mut fleet = build_isolated_site();
+    fleet.submit(Action::RotateKeys { selection: NodeSelection::All, deadline: Some(SECOND) });
+    fleet.run_for(30 * SECOND);
+    assert!(matches!(fleet.get_node_state("scanner-1"), NodeState::CutOff(_)));
+    allow_ports(&mut fleet, &[22, 80, 443]);
+    allow_ports(&mut fleet, &[22, 443]);
+    let next_id = allow_ports(&mut fleet, &[22, 443, 444]);
+    assert_ne!(fleet.get_state(next_id), ChangeState::Queued, "the next change is queued");
+}
+
 #[test]
 fn a_node_with_a_barrier_gets_no_generation_until_its_return_is_committed() {
     let mut fleet = build_isolated_site();
@@ -311,6 +325,22 @@ fn a_removal_between_cut_off_nodes_is_warned_of_while_they_have_leases() {
         let is_queued = fleet.get_state(next_id) == ChangeState::Queued;
         assert_eq!([is_warned, is_queued], [is_leased; 2]);
     }
+}
+
+/// A known issue: see `journal/queue-blockers.md`.
+#[test]
+#[should_panic(expected = "the hold has no warning")]
+fn a_removal_between_a_revoked_and_an_offline_node_is_warned_of() {
+    let mut fleet = build_isolated_site();
+    fleet.submit(Action::Revoke("scanner-1".into()));
+    fleet.run_for(SECOND);
+    let request = Request::new(0, "test", build_request(&fleet, &[443]));
+    let action = fleet.mesh.prepare_request(request).unwrap().action;
+    let is_warned = fleet.mesh.check_queue_hold(&action).is_some();
+    allow_ports(&mut fleet, &[443]);
+    let next_id = allow_ports(&mut fleet, &[443, 444]);
+    assert_eq!(fleet.get_state(next_id), ChangeState::Queued);
+    assert!(is_warned, "the hold has no warning");
 }
 
 #[test]
