@@ -155,7 +155,7 @@ code of its time; [docs/](../README.md#documentation) describes today's.
 - [lab-traffic](lab-traffic.md): traffic that does not disturb what it measures
 - [lab-figures](lab-figures.md): figures that include the slowest cases
 - [lab-phases](lab-phases.md): measuring where the time of a phase goes
-- [outside-suites](outside-suites.md): the black-box suites and the long scenarios against 0.5.0
+- [outside-suites](outside-suites.md): the black-box suites against 0.5.0 and 0.6.0, and the long scenarios
 - [cost-of-the-fixes](cost-of-the-fixes.md): 0.6.0 beside 0.5.0 at 40,000 nodes
 - [promises-of-0.6.0](promises-of-0.6.0.md): what 0.6.0 promises anew, and which of that the history runs check
 - [independent-verification](independent-verification.md): removed gates, three teams from git, new cases for the leaks, and a clean clone

@@ -1,4 +1,6 @@
-# The outside test suites against 0.5.0
+# The outside test suites
+
+The first sections are about 0.5.0, and [the last](#against-060) about 0.6.0.
 
 Model testers wrote two black-box suites that are not in this repository: 105 acceptance cases and 461 regression cases. Both ran on b43efc37, on
 32 cores with a load average of 110 to 380 from other work. 102 and 455 passed unchanged.
@@ -43,3 +45,18 @@ Four of the eight in `scenarios/faults/long/` passed at once; `hub-relay-failove
 In the failed `day-unattended`, the nodes' process got 54 s of CPU time. It used 99 s for the same traffic in `day-waiting`. The P5 examples that the report lists
 are probes that were sent 18 s before their delivery, and whose sender had applied the removal meanwhile. They probably waited in the starved receiver's socket, for
 longer than the checker allows.
+
+## Against 0.6.0
+
+On af3382ec, 104 of 105 acceptance cases and 794 of 799 regression cases passed unchanged, in one run each. The acceptance failure is the API certificate above. The other five end in their set-up, so they give no verdict.
+
+| test | reason |
+|---|---|
+| `test_diff_of_a_part_opens_no_flow_across_a_renumber_that_main_has_forgotten`, both cases | It applies a text without `"part"` that may belong to another part, which is now refused |
+| `test_client_is_marked_if_a_removed_gateway_has_the_key_of_its_next_file`, both cases | It waits for `complete` of a gateway's removal, which now waits for the clients' new files |
+| `test_rotation_completes_after_deadline_despite_full_disk[trigger]` | It expects an error from a full disk, on which an agent now has a reserve |
+
+The same commit passed the 41 large model checks, with 36.8 million states. Of 100,000 new simulation seeds, [two failed](bugs/probe-after-an-outage.md). Of 3,000 each with access grants, sites, parts and stages,
+[one failed](bugs/stage-waits-for-an-unnamed-instance.md). Another 100,000 on bb19c530 had [one failure](bugs/second-reboot-waits-for-a-second-probe.md), which is fixed.
+
+A clean clone of bb19c530 ran the README's two commands on 2 cores without root. The demo passed after 18 minutes, most of them its build. Of 2,311 tests, [one failed](bugs/entry-count-on-two-cores.md).
